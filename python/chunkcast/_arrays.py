@@ -144,6 +144,9 @@ class FrameArray(ABC):
             return any(it.start <= self._first and stop <= it.stop for it in self._present())
         return False
 
+    def _length_now(self) -> int:
+        return len(self)
+
 
 class SeriesArray(FrameArray):
     """Its axes are the frame, the module if there are several, and those of the series' shape."""
@@ -229,6 +232,9 @@ class RunArray(FrameArray):
 
     def _present(self) -> list[range]:
         return self._listed
+
+    def _length_now(self) -> int:
+        return int(self._list() or -1) + 1 if self._frames is None else len(self)
 
     def _list(self) -> str | None:
         """Returns the name of the last frame."""

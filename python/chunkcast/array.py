@@ -48,7 +48,7 @@ def open_array(
 ) -> zarr.Array[Any]:
     """Opens the frames `run/INDEX` as one array, whose first axis is the index. None is read yet.
 
-    The array and its store keep their length, so call this again to see more of a growing run.
+    A Zarr array keeps the length that it was opened with, so open a growing run again to see more.
 
     Args:
         shape, dtype, encoding: Of one frame. Leave them out for a `Series`, or for a detector's
@@ -69,7 +69,7 @@ def open_array(
     else:
         array = RunArray(client, run, shape, dtype, encoding, channel, frames, missing)
     store = RunStore(array)
-    return _Array.from_dict(StorePath(store, "data"), store._metadata())
+    return _Array.from_dict(StorePath(store, "data"), store._metadata(len(array)))
 
 
 class _Array(zarr.Array):  # type: ignore[type-arg]
@@ -91,7 +91,7 @@ class RunStore(Store):
 
     def __init__(self, array: FrameArray) -> None:
         super().__init__(read_only=True)
-        self._array, self._chunk_frames = array, 1
+        self._array, self._length, self._chunk_frames = array, len(array), 1
         fitting = _CHUNK_BYTES // max(math.prod(array.shape[1:]) * array.dtype.itemsize, 1)
         frames = min(fitting, len(array) // _MIN_CHUNKS, _MAX_CHUNK_FRAMES)
         # Otherwise a missing frame would fail the reads of its neighbours.
@@ -128,7 +128,7 @@ class RunStore(Store):
         yield "zarr.json"
         yield "data/zarr.json"
         array, chunks = self._array, dict[int, None]()
-        length = len(array)
+        length = await asyncio.to_thread(self._length_now)
         for it in await asyncio.to_thread(array._present):
             indices = range(max(it.start - array._first, 0), min(it.stop - array._first, length))
             chunks |= dict.fromkeys(index // self._chunk_frames for index in indices)
@@ -153,17 +153,27 @@ class RunStore(Store):
         if key == "zarr.json":
             return json.dumps({"zarr_format": 3, "node_type": "group"}).encode()
         if key == "data/zarr.json":
-            return json.dumps(self._metadata()).encode()
+            return json.dumps(self._metadata(self._length_now())).encode()
         if not (chunk := _FRAME_KEY.fullmatch(key)):
             return None
         start = int(chunk[1]) * self._chunk_frames
-        frames = self._array._read(range(start, min(start + self._chunk_frames, len(self._array))))
+        frames = self._array._read(range(start, min(start + self._chunk_frames, self._length)))
         # Zarr's last chunk is as large as the others.
         if beyond := self._chunk_frames - len(frames):
             frames = np.pad(frames, [(0, beyond)] + [(0, 0)] * (frames.ndim - 1))
         return frames.reshape(-1).view("u1").data
 
-    def _metadata(self) -> dict[str, Any]:
+    def _length_now(self) -> int:
+        """It stops at a gap that would fail the last chunk of an array that is open already."""
+        array, length, old = self._array, self._array._length_now(), self._length
+        if length > old and array._missing == "raise" and (rest := -old % self._chunk_frames):
+            whole = next((it.stop for it in array._present() if old in it), old)
+            return whole if whole < old + rest else length
+        return length
+
+    def _metadata(self, length: int) -> dict[str, Any]:
+        """A run only grows, so no array that was opened earlier reaches beyond `length`."""
+        self._length = max(length, self._length)
         shape, dtype = self._array.shape[1:], self._array.dtype
         endian = "big" if dtype.str[0] == ">" else "little"
         axes = ["y", "x"] if len(shape) == 2 else [f"x{n}" for n in range(len(shape))]
@@ -171,7 +181,7 @@ class RunStore(Store):
         return {
             "zarr_format": 3,
             "node_type": "array",
-            "shape": [len(self._array), *shape],
+            "shape": [length, *shape],
             "data_type": dtype.name,
             "chunk_grid": {"name": "regular", "configuration": grid},
             "chunk_key_encoding": {"name": "default"},

@@ -160,7 +160,7 @@ def test_put_leaves_out_no_folder_that_it_cannot_list(
     assert not fs.exists(run)
 
 
-def test_an_open_array_of_a_run_takes_in_no_later_frame(client, run):
+def test_an_open_array_of_a_run_is_not_failed_by_a_later_gap(client, run):
     with client.writer() as writer:
         for number in range(100):
             writer.put(f"{run}/{number}", b"\1")
@@ -169,6 +169,8 @@ def test_an_open_array_of_a_run_takes_in_no_later_frame(client, run):
     client.put(f"{run}/101", b"\1")
     xarray.open_zarr(store, consolidated=False)
     assert first.sum() == 100
+    client.put(f"{run}/100", b"\1")
+    assert xarray.open_zarr(store, consolidated=False)["data"].sum() == 102
 
 
 def test_a_late_frame_is_found_though_no_name_showed_its_padding(client, run):
