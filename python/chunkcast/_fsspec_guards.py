@@ -30,6 +30,7 @@ _NO_WRITES = (
 )
 _SWALLOWERS = AbstractFileSystem.exists.__code__, AbstractFileSystem.isfile.__code__
 _RETRY_SECONDS = 0.5
+_PACKAGES = "chunkcast", "fsspec"
 _P = ParamSpec("_P")
 _T = TypeVar("_T")
 
@@ -96,7 +97,7 @@ def refuse_a_wrappers_write(path: str) -> None:
 
 def refuse_dasks_appends() -> None:
     """Dask would store its first partition as the whole file, and then fail to append."""
-    caller = [*_chain()][-1].f_back
+    caller = _chain()[-1].f_back
     if caller and caller.f_globals.get("__name__") == "dask.dataframe.io.csv":
         given = caller.f_locals
         if given.get("single_file") and len(given.get("dfs", ())) > 1:
@@ -146,11 +147,10 @@ def compared_backend() -> Any:
 @contextmanager
 def warning_under_rsync(path: str) -> Iterator[None]:
     """`rsync` and its generic file system may pass over every file that fails, with no word."""
-    is_under_rsync = any(it.f_globals is vars(generic) for it in _stack())
     try:
         yield
     except Exception as error:
-        if is_under_rsync:
+        if any(it.f_globals is vars(generic) for it, _ in traceback.walk_stack(sys._getframe())):
             warnings.warn(f"{path} is NOT copied: {error}", RuntimeWarning, stacklevel=3)
         raise
 
@@ -168,19 +168,16 @@ def _decompressing() -> BadInput:
     )
 
 
-def _calls_of_caches() -> Iterator[FrameType]:
-    return (it for it in _chain() if it.f_globals is vars(cached))
+def _calls_of_caches() -> list[FrameType]:
+    return [it for it in _chain() if it.f_globals is vars(cached)]
 
 
-def _chain() -> Iterator[FrameType]:
-    for frame in _stack():
-        if str(frame.f_globals.get("__name__")).partition(".")[0] not in ("chunkcast", "fsspec"):
-            return
-        yield frame
-
-
-def _stack() -> Iterator[FrameType]:
+def _chain() -> list[FrameType]:
+    """No generator, in whose collection Ctrl-C would be lost."""
+    frames: list[FrameType] = []
     frame: FrameType | None = sys._getframe(1)
-    while frame:
-        yield frame
+    while frame and str(frame.f_globals.get("__name__")).partition(".")[0] in _PACKAGES:
+        frames.append(frame)
         frame = frame.f_back
+    # A list with its holder's own frame would be a cycle, and keep every caller's files open.
+    return [it for it in frames if it.f_globals is not globals()]

@@ -14,7 +14,7 @@ import sys
 import tempfile
 import threading
 import warnings
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable
 from contextlib import nullcontext, suppress
 from types import FrameType
 from typing import Any, Protocol, TypeVar, cast
@@ -55,13 +55,15 @@ def _locked(method: _Method) -> _Method:
     return cast(_Method, call)
 
 
-def _frames(*names: str) -> Iterator[FrameType]:
+def _frames(*names: str) -> list[FrameType]:
     """Those of the running functions with these names."""
-    frame: FrameType | None = sys._getframe()
+    frames: list[FrameType] = []
+    frame: FrameType | None = sys._getframe(1)
     while frame:
         if frame.f_code.co_name in names:
-            yield frame
+            frames.append(frame)
         frame = frame.f_back
+    return frames
 
 
 def _pending_error() -> BaseException | None:
@@ -93,7 +95,7 @@ class NewFile(OneHdf5File, io.BufferedIOBase):
         self._buffer, self._lock = bytearray(), threading.RLock()
         self._errno: int | None = None
         self._process, self._error_at_opening = os.getpid(), _pending_error()
-        self._is_a_finalizers = any(_frames("__del__"))
+        self._is_a_finalizers = bool(_frames("__del__"))
         self._error_at_flush: BaseException | None = None
         self._has_ended = False
 
@@ -244,7 +246,7 @@ class NewFile(OneHdf5File, io.BufferedIOBase):
         if self._is_spoiled or self._has_ended:
             return self._refuse("had a call that failed or was interrupted")
         # A finalizer runs whether the writing went well or not, and its errors reach nobody.
-        if not self._is_a_finalizers and any(_frames("__del__")):
+        if not self._is_a_finalizers and _frames("__del__"):
             return self._refuse("was closed only by a finalizer")
         try:
             self._drain()
