@@ -151,7 +151,7 @@ groups:
         for: 10m
         labels: { severity: page }
         annotations:
-          summary: "{{ $value }} archives of evicted runs are damaged, and `status` names them."
+          summary: "{{ $value }} archives are missing or damaged, and `status` names them."
           runbook: The archive is failing or behind
       - alert: ChunkcastArchiveNotScrubbed
         expr: sum(increase(chunkcast_tier_scrub_failures_total[15m])) > 0

@@ -1,5 +1,7 @@
 # Clients hold the runs that they use
 
+Since version 2, [the log keeps them](holds-in-the-log.md).
+
 **The problem.** `tier` took a pause for the end of a run. With the rule from its own help, it sealed a proposal under a connected receiver, and none of the next 500 images was stored.
 Three earlier fixes had each lengthened a guess: three times `archive_after_s` under a full quota, ten times for a series that lacked images. Each left a script that outwaited it. Only the client knows whether more will come.
 

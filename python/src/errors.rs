@@ -49,6 +49,7 @@ pub fn of_series(error: SeriesError) -> PyErr {
         SeriesError::NotFound(_) => NotFound::new_err(words),
         SeriesError::Conflict(_) => Conflict::new_err(words),
         SeriesError::Malformed { .. } => Malformed::new_err(words),
+        SeriesError::ArchiveFails => Unavailable::new_err(words),
         SeriesError::Cluster(error) => of_call(error),
     }
 }

@@ -1,8 +1,9 @@
 """hangfs.py FOLDER MOUNT FLAG: passes all through, but answers nothing while FLAG exists.
 
-While FLAG-reads exists, only reads hang.
+While FLAG-reads exists, only reads hang. While FLAG-INODE exists, reads of that file give EIO.
 """
 
+import errno
 import os
 import sys
 import time
@@ -39,6 +40,8 @@ class Disk(Operations):
         return os.open(path, os.O_RDWR | os.O_CREAT, mode)
 
     def read(self, path, size, at, fh):
+        if os.path.exists(f"{flag}-{os.fstat(fh).st_ino}"):
+            raise OSError(errno.EIO, "a bad sector")
         return os.pread(fh, size, at)
 
     def write(self, path, data, at, fh):
@@ -55,6 +58,9 @@ class Disk(Operations):
 
     def rename(self, old, new):
         os.rename(old, root + new)
+
+    def link(self, new, old):
+        os.link(root + old, new)
 
     mkdir, rmdir, unlink, chmod = os.mkdir, os.rmdir, os.unlink, os.chmod
 

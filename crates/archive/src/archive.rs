@@ -1,6 +1,6 @@
 //! One run's archive, and checking that it is whole.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -199,6 +199,25 @@ impl Archive {
     pub async fn read(&self, entry: &Entry) -> Result<Bytes, Error> {
         let span = spans([(entry.location(), (&entry.chunk).into())].into_iter()).remove(0);
         Ok(span.read(&self.store, Source::Any).await?.0)
+    }
+
+    /// The same from the first of a chunk's entries that is sound. There is at least one.
+    pub async fn read_any(&self, entries: &[Entry]) -> Result<Bytes, Error> {
+        let first = self.read(&entries[0]).await;
+        let mut tried = HashSet::from([entries[0].location()]);
+        if first.as_ref().is_err_and(|it| !matches!(it, Error::Store { timed_out: true, .. })) {
+            for entry in entries.iter().filter(|it| tried.insert(it.location())) {
+                if let Ok(bytes) = self.read(entry).await {
+                    return Ok(bytes);
+                }
+            }
+        }
+        first
+    }
+
+    /// Whether the place gives anything now, so that a failure has been one object's own.
+    pub async fn is_in_reach(&self) -> bool {
+        self.store.read(&self.layout.manifest(self.digest), 0..1, Source::Medium).await.is_ok()
     }
 
     async fn read_object(

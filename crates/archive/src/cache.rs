@@ -2,12 +2,17 @@
 //!
 //! Nothing in an archive changes, and all is named by its digest, so what is cached is never stale.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
 use bytes::Bytes;
 use chunkcast_wire::{Archived, ChunkId, Digest, MAX_CHUNK_BYTES};
+use futures_util::StreamExt;
+use futures_util::future::OptionFuture;
+use futures_util::stream::FuturesUnordered;
 use quick_cache::sync::Cache;
 use quick_cache::{OptionsBuilder, Weighter};
 use tokio::runtime::{Builder, Handle, Runtime};
@@ -29,6 +34,8 @@ const MAX_OPEN_CALLS: usize = 256;
 const MAX_BYTES_IN_READS: usize = 2 * MAX_CHUNK_BYTES;
 /// Each call has a timeout of its own, which usually comes first.
 const PATIENCE: Duration = Duration::from_secs(86_400);
+/// A place that gives no byte for this long is no longer the only one that is asked.
+const LONGEST_STANDSTILL: Duration = Duration::from_secs(1);
 const HASHING_THREADS: usize = 4;
 
 type Page = Arc<[Entry]>;
@@ -71,6 +78,8 @@ struct Lane {
     turns: Semaphore,
     memory: Semaphore,
     archives: Cache<Digest, Arc<Archive>>,
+    /// The store's count of bytes when it was last found to stand still.
+    stood_still_at: AtomicU64,
 }
 
 impl Caches {
@@ -81,8 +90,87 @@ impl Caches {
                 turns: Semaphore::new(MAX_OPEN_CALLS),
                 memory: Semaphore::new(MAX_BYTES_IN_READS),
                 archives: Cache::new(MAX_MANIFESTS),
+                stood_still_at: AtomicU64::new(u64::MAX),
             }))
         })
+    }
+
+    /// The next place is asked too once one has failed, or has stood still. The first answer counts,
+    /// and if all fail, the error of the first place.
+    async fn at_any_place<T, F: Future<Output = Result<T, Error>>>(
+        self: &Arc<Self>,
+        archived: &Archived,
+        timeout: Duration,
+        work: impl FnOnce(Opened) -> F + Clone,
+    ) -> Result<T, Error> {
+        let (mut places, mut left) = (archived.at_each_place().enumerate().peekable(), timeout);
+        let (mut calls, mut errors) = (FuturesUnordered::new(), BTreeMap::new());
+        let mut watched = None;
+        loop {
+            if watched.is_none()
+                && let Some((number, here)) = places.next()
+            {
+                watched = Some((number, self.lane(&here.place).ok()));
+                let work = work.clone();
+                calls.push(async move { (number, self.at_place(&here, left, work).await) });
+            }
+            let lane = watched.as_ref().and_then(|it| it.1.clone());
+            let lane = lane.filter(|_| places.peek().is_some());
+            let wait = (left / 4).min(LONGEST_STANDSTILL);
+            tokio::select! {
+                biased;
+                ended = calls.next() => match ended {
+                    Some((_, Ok(answer))) => return Ok(answer),
+                    Some((number, Err(error))) => {
+                        errors.insert(number, error);
+                        watched.take_if(|it| it.0 == number);
+                    }
+                    None => return Err(errors.pop_first().expect("each place has failed").1),
+                },
+                Some(()) = OptionFuture::from(lane.as_ref().map(|it| it.until_it_stands_still(wait))) => {
+                    (watched, left) = (None, left - wait);
+                }
+            }
+        }
+    }
+
+    async fn at_place<T, F: Future<Output = Result<T, Error>>>(
+        self: &Arc<Self>,
+        archived: &Archived,
+        timeout: Duration,
+        work: impl FnOnce(Opened) -> F + Clone,
+    ) -> Result<T, Error> {
+        let (mut allowance, meter) = (Allowance::new(timeout), Arc::<Meter>::default());
+        loop {
+            let (lane, work) = (self.lane(&archived.place)?, work.clone());
+            let call = async {
+                let _turn = lane.turns.acquire().await;
+                work(Opened::new(self.clone(), lane.clone(), archived).await?).await
+            };
+            let ended = tokio::select! {
+                biased;
+                ended = CALLS_METER.scope(meter.clone(), call) => ended,
+                timed_out = use_up(&mut allowance, &meter, &lane.store) => return Err(timed_out),
+            };
+            match ended {
+                Err(_) if lane.store.has_old_keys() => self.lanes.remove(&archived.place),
+                ended => return ended,
+            };
+        }
+    }
+}
+
+impl Lane {
+    /// Later calls do not wait again for a place that has given nothing since.
+    async fn until_it_stands_still(&self, wait: Duration) {
+        let mut before = self.store.bytes_read();
+        while self.stood_still_at.load(Relaxed) != before {
+            sleep(wait).await;
+            match self.store.bytes_read() {
+                now if now == before => self.stood_still_at.store(now, Relaxed),
+                now => before = now,
+            }
+        }
     }
 }
 
@@ -115,9 +203,9 @@ impl Opened {
         self.caches.pages.get_or_insert_async(&self.key(page.digest), read).await
     }
 
-    async fn read(&self, entry: &Entry) -> Result<Bytes, Error> {
-        let _room = self.lane.memory.acquire_many(entry.chunk.size).await;
-        self.archive.read(entry).await
+    async fn read(&self, entries: &[Entry]) -> Result<Bytes, Error> {
+        let _room = self.lane.memory.acquire_many(entries[0].chunk.size).await;
+        self.archive.read_any(entries).await
     }
 
     async fn list(&self, from: &str, limit: usize) -> Result<Vec<Entry>, Error> {
@@ -128,8 +216,12 @@ impl Opened {
         Ok(distinct.take(limit).map(|same| same[0].clone()).collect())
     }
 
-    async fn find(&self, id: &ChunkId) -> Result<Option<Entry>, Error> {
-        Ok(self.list(id.as_str(), 1).await?.pop().filter(|it| it.chunk.id == *id))
+    /// A part of several files has an entry for each.
+    async fn find(&self, id: &ChunkId) -> Result<Vec<Entry>, Error> {
+        let Some(page) = self.archive.pages_from(id.as_str()).first() else {
+            return Ok(Vec::new());
+        };
+        Ok(Entry::all_of(&self.page(page).await?, id).to_vec())
     }
 }
 
@@ -165,7 +257,7 @@ impl Archives {
         id: ChunkId,
         timeout: Duration,
     ) -> Result<Option<Entry>, Error> {
-        self.with(archived, timeout, |it| async move { it.find(&id).await }).await
+        self.with(archived, timeout, |it| async move { Ok(it.find(&id).await?.pop()) }).await
     }
 
     /// Up to `limit` chunks, from the ID `from` on. There are none only at the run's end.
@@ -186,10 +278,11 @@ impl Archives {
         timeout: Duration,
     ) -> Result<Option<Bytes>, Error> {
         let read = move |opened: Opened| async move {
-            let Some(entry) = opened.find(&id).await? else { return Ok(None) };
+            let entries = opened.find(&id).await?;
+            let Some(entry) = entries.first() else { return Ok(None) };
             let end = range.end.min(entry.chunk.size.into());
             let range = range.start.min(end) as usize..end as usize;
-            let (read, key) = (opened.read(&entry), opened.key(entry.chunk.digest));
+            let (read, key) = (opened.read(&entries), opened.key(entry.chunk.digest));
             if range.len() == entry.chunk.size as usize {
                 return read.await.map(Some);
             }
@@ -209,25 +302,8 @@ impl Archives {
         let failure = |why| Error::Store { object: archived.place.clone(), why, timed_out: false };
         let (runtime, caches) = self.start().map_err(|error| failure(error.to_string()))?;
         let archived = archived.clone();
-        let task = runtime.spawn(async move {
-            let (mut allowance, meter) = (Allowance::new(timeout), Arc::<Meter>::default());
-            loop {
-                let (lane, work) = (caches.lane(&archived.place)?, work.clone());
-                let call = async {
-                    let _turn = lane.turns.acquire().await;
-                    work(Opened::new(caches.clone(), lane.clone(), &archived).await?).await
-                };
-                let ended = tokio::select! {
-                    biased;
-                    ended = CALLS_METER.scope(meter.clone(), call) => ended,
-                    timed_out = use_up(&mut allowance, &meter, &lane.store) => return Err(timed_out),
-                };
-                match ended {
-                    Err(_) if lane.store.has_old_keys() => caches.lanes.remove(&archived.place),
-                    ended => return ended,
-                };
-            }
-        });
+        let task =
+            runtime.spawn(async move { caches.at_any_place(&archived, timeout, work).await });
         AbortOnDropHandle::new(task).await.map_err(|it| failure(it.to_string()))?
     }
 
@@ -294,8 +370,16 @@ mod tests {
 
         let archives = Archives::default();
         let lane = archives.start().unwrap().1.lane(&place).unwrap();
-        let archived =
-            Archived { run, place, mount: None, manifest, chunks: 1, bytes: 5, serial: 1 };
+        let archived = Archived {
+            run,
+            place,
+            mount: None,
+            other_places: Vec::new(),
+            manifest,
+            chunks: 1,
+            bytes: 5,
+            serial: 1,
+        };
         let read =
             |millis| archives.read(&archived, (id.clone(), 0..1), Duration::from_millis(millis));
         let others = lane.memory.acquire_many(MAX_BYTES_IN_READS as u32 - 4).await;

@@ -32,6 +32,12 @@ impl Entry {
         self.within.as_ref().map_or((self.chunk.id.as_str(), 0), |(key, offset)| (key, *offset))
     }
 
+    /// Those of a page that have this ID.
+    pub fn all_of<'a>(page: &'a [Entry], id: &ChunkId) -> &'a [Entry] {
+        let rest = &page[page.partition_point(|it| it.chunk.id < *id)..];
+        &rest[..rest.partition_point(|it| it.chunk.id == *id)]
+    }
+
     /// The entries must be in order of ID.
     pub fn encode_page(entries: &[Entry]) -> Vec<u8> {
         let mut text = String::new();

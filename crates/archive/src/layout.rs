@@ -47,6 +47,11 @@ impl Layout {
         format!("{}/scrub.toml", self.folder)
     }
 
+    /// For how long `tier` has seen the rule's open runs unused.
+    pub fn quiet_spells(&self) -> String {
+        format!("{}/quiet.toml", self.folder)
+    }
+
     pub fn folder(&self) -> &str {
         &self.folder
     }
@@ -64,6 +69,11 @@ impl Layout {
     /// An empty object, which is written twice to see whether a bucket refuses that.
     pub(crate) fn probe(&self) -> String {
         format!("{}/probe", self.folder)
+    }
+
+    /// An empty object, which is looked for in another place and then removed.
+    pub(crate) fn trial(&self, nonce: u64) -> String {
+        format!("{}/trial-{nonce:016x}", self.folder)
     }
 
     pub fn manifest(&self, digest: Digest) -> String {

@@ -39,6 +39,9 @@ pub enum Error {
     Missing(String),
     #[error("{0} is damaged")]
     Damaged(String),
+    /// The file system reports an error for this file's data. A bad sector does, and so may a bad link.
+    #[error("{object}: {why}")]
+    Unreadable { object: String, why: String },
 }
 
 /// Runs `work` in a task of its own, which ends if the result is no longer awaited.

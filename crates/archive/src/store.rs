@@ -66,8 +66,8 @@ pub struct Site {
     pub mount: PathBuf,
     /// One further in, which `/etc/fstab` lists.
     pub missing_mount: Option<PathBuf>,
-    /// The way there ends in a folder other than the root that has no folder in it.
-    pub is_bare: bool,
+    /// Its device and inode, which change if its file system goes.
+    pub mount_identity: Option<(u64, u64)>,
     /// A link leads there from the root, and it has files but has never had the run's archive.
     pub is_borrowed: bool,
     /// The run's folder is on the root file system, or on one that lives in memory.
@@ -149,6 +149,9 @@ impl Store {
         };
         self.patience.wait_for(read).await.map_err(|error| match error.kind() {
             io::ErrorKind::NotFound => Error::Missing(self.place.name_of(key)),
+            _ if medium::is_bad_data(&error) => {
+                Error::Unreadable { object: self.place.name_of(key), why: error.to_string() }
+            }
             _ => self.failure(key, error),
         })
     }
@@ -190,6 +193,13 @@ impl Store {
         self.call("", folder.run(move |it| it.may_be_hidden_with(&other))).await
     }
 
+    /// From now on it takes an object only while the file system of this site stays mounted.
+    pub fn stay_on(&self, site: &Site) {
+        if let Backend::Folder(folder) = &self.backend {
+            folder.stay_on(site);
+        }
+    }
+
     /// Makes the folder, and marks it as an archive's. Without that mark it takes no object.
     pub async fn prepare(&self) -> Result<(), Error> {
         let Backend::Folder(folder) = &self.backend else { return Ok(()) };
@@ -227,6 +237,44 @@ impl Store {
         };
         let (state, load) = (self.call(key, create).await?, self.patience.load(size));
         Ok(Draft { store: self.clone(), key: key.into(), replace, state, load })
+    }
+
+    /// Whether `other` is this store by another name: it shows an object that has just been written here.
+    /// The `nonce` must be random.
+    pub async fn is_same_as(
+        &self,
+        other: &Store,
+        layout: &Layout,
+        nonce: u64,
+    ) -> Result<bool, Error> {
+        let identity = async |it: &Store| Ok(it.site(layout).await?.and_then(|it| it.identity));
+        if let Some(own) = identity(self).await?
+            && identity(other).await? == Some(own)
+        {
+            return Ok(true);
+        }
+        // A place that is full must not keep the runs in the cluster that it has already.
+        match self.shows_in(other, layout, nonce).await {
+            Err(error) => other.shows_in(self, layout, nonce).await.map_err(|_| error),
+            shown => shown,
+        }
+    }
+
+    async fn shows_in(&self, other: &Store, layout: &Layout, nonce: u64) -> Result<bool, Error> {
+        let key = layout.trial(nonce);
+        self.create(layout, &key, 0, true).await?.commit().await?;
+        let shown = other.read(&key, 0..0, Source::Any).await;
+        // It is empty, so a bucket that allows no deletion may keep it.
+        let _ = match (&self.backend, key.clone()) {
+            (Backend::Folder(it), name) => {
+                self.call(&key, it.run(move |it| it.remove(&name))).await
+            }
+            (Backend::Bucket(it), _) => self.call(&key, async { Ok(it.remove(&key).await?) }).await,
+        };
+        match shown {
+            Err(Error::Missing(_)) => Ok(false),
+            shown => shown.map(|_| true),
+        }
     }
 
     /// Makes durable the names of all objects that were read from the [medium](Source::Medium).

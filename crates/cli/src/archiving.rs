@@ -51,9 +51,12 @@ fn size_in_words(chunks: u64, bytes: u64) -> String {
     format!("{} and {}", output::count(HumanCount(chunks), "chunk"), DecimalBytes(bytes))
 }
 
-fn to_json(Archived { run, place, manifest, chunks, bytes, .. }: &Archived) -> Value {
+fn to_json(Archived { run, place, other_places, manifest, chunks, bytes, .. }: &Archived) -> Value {
     let (run, manifest) = (run.to_string(), manifest.to_string());
-    json!({ "run": run, "place": place, "manifest": manifest, "chunks": chunks, "bytes": bytes })
+    let others = Vec::from_iter(other_places.iter().map(|it| &it.place));
+    json!({
+        "run": run, "place": place, "other_places": others, "manifest": manifest, "chunks": chunks, "bytes": bytes
+    })
 }
 
 #[derive(clap::Args)]
@@ -151,7 +154,7 @@ impl Archive {
         })?;
         bar.finish_and_clear();
         let archived = archived.with_context(|| format!("{run} was not archived"))?;
-        block_on(chunkcast_tier::withdraw_findings(&client, &archived));
+        on_every_core(chunkcast_tier::withdraw_findings(&client, &archived))?;
         if json {
             let mut report = to_json(&archived);
             report["copied_bytes"] = progress.copied.load(Relaxed).into();
@@ -272,7 +275,7 @@ pub fn scrub(connection: &Connection, timeout: Duration, may_expire: bool) -> Re
                 Ok(()) => {}
             }
             damaged += u64::from(outcome.is_err());
-            client.note_archive(&status, archive, outcome.is_err()).await;
+            client.note_archive(archive, outcome.is_err()).await?;
         }
         Ok(damaged)
     })??;
@@ -305,8 +308,13 @@ impl Stage {
                 "archive": archive.as_ref().map(to_json),
             })),
             Some(it) => output::line(format_args!(
-                "{run} is {stage}; the archive of {} is at {}, with the manifest {}",
-                it.run, it.place, it.manifest
+                "{run} is {stage}; the archive of {} is at {}, with the manifest {}{}",
+                it.run,
+                it.place,
+                it.manifest,
+                String::from_iter(
+                    it.other_places.iter().map(|it| format!(", and at {}", it.place))
+                )
             )),
             None => output::line(format_args!("{run} is {stage}")),
         }

@@ -20,6 +20,8 @@ use crate::exit::bad_input;
 use crate::output;
 
 const ASK_ABOUT_ARCHIVE: Duration = Duration::from_secs(2);
+/// So many are looked at for their places.
+const MAX_INNER_ARCHIVES: usize = 100;
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(200);
 
 #[derive(clap::Args)]
@@ -53,10 +55,12 @@ impl Retire {
         let mut parts = parts_that_stay(&client, &target)?;
         unpin(&client, &target)?;
         // A log that cannot tell may still retire, so this must not use up the time.
-        let state = match &target {
+        let fate = match &target {
             Retirable::Run(run) => {
                 let asking = client.with_timeout(self.patience.timeout.min(ASK_ABOUT_ARCHIVE));
-                block_on(asking.run_state(run.clone())).ok()
+                let state = block_on(asking.run_state(run.clone())).ok();
+                let state = state.filter(|it| it.summary.stage != RunStage::Retired);
+                state.and_then(|it| fate_of_archives(&asking, &it).ok())
             }
             _ => None,
         };
@@ -71,8 +75,8 @@ impl Retire {
             },
             outcome => outcome?,
         }
-        if let Some(it) = state.filter(|it| it.summary.stage != RunStage::Retired) {
-            output::note(fate_of_archive(&it.summary.run, it.archive.as_ref()));
+        if let Some(fate) = fate {
+            output::note(fate);
         }
         if json {
             return output::json(&json!({ "retired": target.to_string(), "parts_kept": parts }));
@@ -181,7 +185,7 @@ fn describe(client: &Client, target: &Retirable) -> Result<String> {
     let Retirable::Run(run) = target else {
         return Ok(format!("This deletes the chunk {target}, and refuses its ID for ever."));
     };
-    let RunState { summary, archive } = match block_on(client.run_state(run.clone())) {
+    let state = match block_on(client.run_state(run.clone())) {
         Err(Error::Waiting(Wait::Doubt)) => {
             let prefix = run.prefix();
             return Ok(format!(
@@ -190,20 +194,58 @@ fn describe(client: &Client, target: &Retirable) -> Result<String> {
         }
         state => state?,
     };
-    if summary.stage == RunStage::Retired {
+    if state.summary.stage == RunStage::Retired {
         return Ok(format!("{run} is retired already. This signs that again."));
     }
-    let (chunks, fate) =
-        (output::count(summary.chunks, "chunk"), fate_of_archive(run, archive.as_ref()));
-    let prefix = run.prefix();
+    // The log does not count the chunks of a run within an evicted one.
+    let (counted, bound) = match block_on(client.count_run(run)) {
+        Err(Error::Waiting(Wait::Archive))
+            if state.archive.as_ref().is_some_and(|it| it.run != *run) =>
+        {
+            (None, "")
+        }
+        Err(Error::Waiting(Wait::Archive)) => (Some(state.summary.clone()), "at most "),
+        counted => (Some(counted?), ""),
+    };
+    let chunks = counted.map_or("all chunks".into(), |it| {
+        let all = output::count(it.chunks + it.evicted_chunks, "chunk");
+        match it.evicted_chunks {
+            0 => format!("{bound}{all}"),
+            evicted => format!("{bound}{all}, {evicted} of them evicted,"),
+        }
+    });
+    let (prefix, fate) = (run.prefix(), fate_of_archives(client, &state)?);
     Ok(format!("This deletes {chunks} under {prefix}, and refuses those IDs for ever. {fate}"))
 }
 
-fn fate_of_archive(run: &Run, archive: Option<&Archived>) -> String {
-    match archive {
-        Some(it) => format!("Its archive at {} stays, for `chunkcast archived` alone.", it.place),
-        None => format!("{run} has no archive."),
+/// Once the run is retired, `stage` no longer says where its archives are.
+fn fate_of_archives(client: &Client, state: &RunState) -> Result<String> {
+    let run = &state.summary.run;
+    let places_of = |it: &Archived| it.at_each_place().map(|it| it.place);
+    let mut sentences = Vec::from_iter(state.archive.iter().map(|it| {
+        let places = Vec::from_iter(places_of(it)).join(" and ");
+        format!("Its archive at {places} stays, for `chunkcast archived` alone.")
+    }));
+    let (mut count, mut places, mut after) = (0, BTreeSet::new(), run.clone());
+    while count <= MAX_INNER_ARCHIVES
+        && let Some(inner) = block_on(client.archived_run(run.clone(), after))?
+    {
+        let archive = block_on(client.run_state(inner.clone()))?.archive;
+        places.extend(archive.iter().filter(|it| it.run == inner).flat_map(places_of));
+        (count, after) = (count + 1, inner);
     }
+    if count > 0 {
+        let (runs, at) = match count > MAX_INNER_ARCHIVES {
+            true => (format!("over {MAX_INNER_ARCHIVES} runs"), ", some at "),
+            false => (output::count(count, "run"), ", at "),
+        };
+        let at = if places.is_empty() { "" } else { at };
+        let places = Vec::from_iter(places).join(" and ");
+        sentences.push(format!(
+            "The archives of {runs} within it stay{at}{places}, for `chunkcast archived` alone."
+        ));
+    }
+    Ok(if sentences.is_empty() { format!("{run} has no archive.") } else { sentences.join(" ") })
 }
 
 /// Reads `name` back from standard input. A person is first told what will happen.

@@ -146,7 +146,10 @@ pub struct Put {
 impl Put {
     fn run(self, connection: &Connection, json: bool) -> Result<()> {
         let file = local_files::open(&self.file)?;
-        let series = self.target.open(connection)?;
+        let client = connection.connect(self.target.patience.timeout)?;
+        // Gathering or checking the input may take as long as the measurement.
+        let _hold = client.hold(self.target.run.clone());
+        let series = block_on(Series::open(&client, self.target.run.clone()))?;
         let size = series.description().frame_bytes();
         let mut input = Input::new(file, size, self.live)?;
         let number_of = |index: u64| self.number.saturating_add(self.step.saturating_mul(index));

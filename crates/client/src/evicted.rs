@@ -44,6 +44,11 @@ fn unavailable(error: chunkcast_archive::Error) -> Error {
     Error::Waiting(Wait::Archive)
 }
 
+/// For an archive that only one voter has named. Only a majority says `not-found`.
+pub(crate) fn deny_nothing(error: Error) -> Error {
+    if error == Error::NotFound { Error::Unavailable } else { error }
+}
+
 fn empty_summary(run: Run) -> RunSummary {
     RunSummary {
         run,

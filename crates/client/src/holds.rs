@@ -3,7 +3,10 @@
 use std::time::Duration;
 
 use chunkcast_wire::plant::{Flaw, planted};
-use chunkcast_wire::{ChunkId, ClusterStatus, Holds, Reply, Request, Run, timeouts};
+use chunkcast_wire::{
+    Activity, ChunkId, ClusterStatus, Holds, Reply, Request, Run, RunStage, RunStep, Version,
+    timeouts,
+};
 use futures_util::future::join_all;
 
 use crate::core::{Call, Command};
@@ -13,7 +16,7 @@ use crate::{Client, Error, ErrorKind};
 /// A voter that takes longer counts as silent.
 const ASK_A_VOTER: Duration = Duration::from_secs(2);
 /// A client that has lost its voter has found another within this time.
-const FIND_A_VOTER: Duration = timeouts::VOTER_STUCK.saturating_mul(3);
+const FIND_A_VOTER: Duration = timeouts::HOLD_AFTER_CLOSE;
 /// Within this time it has also replaced a dead stream to any voter that it does not use.
 const FIND_EVERY_VOTER: Duration = timeouts::IDLE_CONNECTION;
 
@@ -40,7 +43,8 @@ impl Drop for RunHold {
 #[derive(Clone, Debug, Default)]
 pub struct KnownHolds {
     pub holds: Holds,
-    /// If false, a connected client may hold runs of which no voter that answered has heard yet.
+    /// If false, a connected client may hold runs of which no voter that answered has heard yet. That
+    /// takes a cluster in version 1, or a log that is too full for new holds.
     pub is_complete: bool,
 }
 
@@ -51,9 +55,7 @@ impl KnownHolds {
         for reply in replies {
             listened_for.push(match reply {
                 Some(Reply::Holds(heard)) => {
-                    if !planted(Flaw::TierIgnoresHolds) {
-                        holds.add(&heard.holds);
-                    }
+                    holds.add(&heard.holds);
                     Some(heard.listened_for)
                 }
                 _ => None,
@@ -63,7 +65,7 @@ impl KnownHolds {
     }
 }
 
-/// A client is sure to have told only the voter that it uses. So either all voters answer, or most of
+/// In version 1, a client is sure to have told only the voter that it uses. So either all voters answer, or most of
 /// them have listened for long enough to have been told in reserve.
 fn is_complete(listened_for: &[Option<Duration>]) -> bool {
     let count = |least| listened_for.iter().filter(|it| **it >= Some(least)).count();
@@ -91,10 +93,57 @@ impl Client {
         }
     }
 
-    /// Asks the voters that `status` names for the holds under `prefix`. Needs an admin's key.
-    pub async fn holds(&self, status: &ClusterStatus, prefix: &str) -> KnownHolds {
-        let request = Request::Holds { prefix: prefix.into() };
-        KnownHolds::from_replies(self.ask_each_voter(status, request).await)
+    /// The holds under `prefix`. Needs an admin's key.
+    pub async fn holds(&self, status: &ClusterStatus, prefix: &str) -> Result<KnownHolds, Error> {
+        let (has_log, mut known) = (self.logs_run_notes().await?, KnownHolds::default());
+        if !has_log || status.log_is_full {
+            let replies =
+                self.ask_each_voter(status, Request::Holds { prefix: prefix.into() }).await;
+            let most_answer = replies.iter().flatten().count() > replies.len() / 2;
+            known = KnownHolds::from_replies(replies);
+            known.is_complete |= has_log && most_answer;
+        } else {
+            known.is_complete = true;
+        }
+        let mut next = has_log.then_some(None);
+        while let Some(after) = next {
+            let request = Request::HeldRuns { prefix: prefix.into(), after };
+            let Reply::HeldRuns { holds, next: last } =
+                self.reply_to(Call::AskVoter(request)).await?
+            else {
+                return Err(Error::Unavailable);
+            };
+            known.holds.add(&holds);
+            next = last.map(Some);
+        }
+        if planted(Flaw::TierIgnoresHolds) {
+            known.holds = Holds::default();
+        }
+        Ok(known)
+    }
+
+    /// Seals the run unless a client holds it, or it is no longer as it was `seen`. The log decides that
+    /// as it commits the seal. Returns whether the run is sealed. Needs an admin's key.
+    pub async fn seal_if_unused(&self, run: Run, seen: Activity) -> Result<bool, Error> {
+        let (status, has_log) = (self.status().await?, self.logs_run_notes().await?);
+        if !has_log || status.log_is_full {
+            let known = self.holds(&status, run.prefix()).await?;
+            let now = self.run_state(run.clone()).await?.summary;
+            if now.activity() != seen || !known.is_complete || known.holds.protects(&run) {
+                return Ok(now.stage != RunStage::Open);
+            }
+        }
+        let step = match has_log && !planted(Flaw::TierIgnoresHolds) {
+            true => RunStep::SealIfUnused(run.clone(), seen),
+            false => RunStep::Seal(run.clone()),
+        };
+        self.take_step(step).await?;
+        Ok(self.run_state(run).await?.summary.stage != RunStage::Open)
+    }
+
+    /// Whether the log has the holds and the findings of scrubs. Otherwise each voter keeps its own.
+    pub(crate) async fn logs_run_notes(&self) -> Result<bool, Error> {
+        Ok(self.versions().await?.active >= Version::SECOND)
     }
 
     pub(crate) async fn ask_each_voter(

@@ -23,6 +23,7 @@
 //! ```
 
 mod answers;
+mod archive_mounts;
 mod client;
 pub mod core;
 mod doubts;

@@ -1,8 +1,7 @@
 //! Moving a run through its life, and asking how far it has come.
 
 use chunkcast_wire::{
-    ArchiveAt, CatalogueEntry, ClusterStatus, EvictedRun, Reply, Request, Retirable, Run, RunState,
-    RunStep,
+    ArchiveAt, CatalogueEntry, EvictedRun, Reply, Request, Retirable, Run, RunState, RunStep,
 };
 use tokio::time::Instant;
 
@@ -58,9 +57,14 @@ impl Client {
         }
     }
 
-    /// Tells the voters that `status` names what a scrub has found. Needs the key of an admin of all runs.
-    pub async fn note_archive(&self, status: &ClusterStatus, archive: ArchiveAt, is_damaged: bool) {
-        self.ask_each_voter(status, Request::NoteArchive { archive, is_damaged }).await;
+    /// Has `status` name an archive as damaged, or no longer. Needs the key of an admin of all runs.
+    pub async fn note_archive(&self, archive: ArchiveAt, is_damaged: bool) -> Result<(), Error> {
+        let request = Request::NoteArchive { archive, is_damaged };
+        match self.logs_run_notes().await? {
+            true => _ = self.reply_to(Call::AskVoter(request)).await?,
+            false => _ = self.ask_each_voter(&self.status().await?, request).await,
+        }
+        Ok(())
     }
 
     /// Returns when the run has come at least this far, or has changed so that the step is void.

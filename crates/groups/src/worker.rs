@@ -5,7 +5,7 @@ use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
 use chunkcast_client::{Client, Error as ClusterError, Run};
-use chunkcast_series::Series;
+use chunkcast_series::{ArchiveOutage, Series};
 use chunkcast_wire::plant::{Flaw, planted};
 use chunkcast_wire::{
     FeedPosition, GroupName, GroupProgress, GroupReply, GroupRequest, MAX_CUTS,
@@ -72,6 +72,7 @@ pub struct Worker {
     /// How often new commits have come since it last got any.
     misses: u32,
     take_at: Instant,
+    outage: ArchiveOutage,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -123,6 +124,7 @@ impl Worker {
             acks: Acks::start(client.clone(), member)?,
             pace: Pace::new(series.as_ref().map_or(1, |it| it.description().block_frames)),
             life: None,
+            outage: ArchiveOutage::default(),
             feed: Feed::new(&client, run.prefix(), None, true),
             ready: VecDeque::new(),
             frontier: 0,
@@ -185,8 +187,13 @@ impl Worker {
         let is_late = || timeout.is_some_and(|timeout| began.elapsed() >= timeout);
         (self.has_ended, self.feed.catch_ups) = (false, 0);
         loop {
-            match self.step().await {
-                Ok(_) if !self.ready.is_empty() || self.has_ended => return Ok(()),
+            let stepped_at = Instant::now();
+            let stepped = self.step().await;
+            match stepped.map_err(|it| self.outage.judge(it, stepped_at, self.client.timeout())) {
+                Ok(_) if !self.ready.is_empty() || self.has_ended => {
+                    self.outage.end();
+                    return Ok(());
+                }
                 // Commits that give it nothing may come for ever. Between two pages that catch up, all of
                 // the first has been dealt.
                 Ok(is_idle) if (is_idle || self.feed.catch_ups > 1) && is_late() => return Ok(()),

@@ -10,7 +10,7 @@ use chunkcast_wire::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{CatalogueCommand, Condition, Entry, Joined, Move};
+use crate::{CatalogueCommand, Condition, Entry, Joined, Move, RunNote};
 
 /// Any command may be lost, repeated or delayed on its way to the log.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -178,6 +178,7 @@ pub enum Command {
     Activate(Version),
     /// Only the leader makes it, [of other commands](crate::join).
     Joined(Joined),
+    RunNote(RunNote),
 }
 
 /// What a roll call awaits, besides the log's own servers, if the voters have too many bad disks.
@@ -262,6 +263,7 @@ impl Command {
             | Command::WithdrawIfRoom(_)
             | Command::Readmit { .. }
             | Command::WentBack
+            | Command::RunNote(_)
             | Command::Catalogue(_)
             | Command::Decide { .. }
             | Command::WaiveCopysetQuorum

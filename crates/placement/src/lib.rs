@@ -46,6 +46,7 @@ pub use state_machine::{
     CatalogueCommand, Counters, Move, StateMachine, VOTERS_TO_OPEN, is_pinned, is_superseded,
     outgrew_archive,
 };
+pub use state_machine::{LoggedPage, MAX_DAMAGED_ARCHIVES, RunNote, RunNotes};
 pub use store::{Checkpoint, Fetch, Fetched, RecordStore, RecordView, Scope};
 pub use totals::Totals;
 pub use unsettled::Sieve;

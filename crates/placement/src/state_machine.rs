@@ -17,6 +17,7 @@ mod opening;
 mod recovery;
 mod reports;
 mod retiring;
+mod run_notes;
 mod sites;
 mod suspected;
 mod version2;
@@ -47,6 +48,8 @@ use self::opening::{Edition, Opening};
 pub use self::recovery::VOTERS_TO_OPEN;
 pub(crate) use self::reports::Reports;
 pub use self::retiring::{is_pinned, is_superseded, outgrew_archive};
+use self::run_notes::without_condition;
+pub use self::run_notes::{LoggedPage, MAX_DAMAGED_ARCHIVES, RunNote, RunNotes};
 use self::suspected::Suspected;
 pub(crate) use self::version2::Version2;
 pub(crate) use self::versions::Versions;
@@ -382,7 +385,9 @@ impl StateMachine {
             Command::Retire(it) if is_superseded(records, &it)? => {}
             Command::Retire(it) if self.has_changed_since(records, &it.target)? => {}
             Command::Retire(it) if self.is_too_doubtful(&it.target, records)? => {}
-            Command::Retire(retirement) => self.retire(&retirement, records, notices)?,
+            Command::Retire(it) if self.is_in_use(records, &it.target)? => {}
+            Command::Retire(it) => self.retire(&without_condition(it), records, notices)?,
+            Command::RunNote(note) => self.note_run(note),
             Command::RetireUnsigned(run) => self.retire_unsigned(run, records, notices)?,
             Command::Recover(RecoveryStep::AdoptWithheld(ids)) => {
                 self.adopt_withheld(ids, records, notices)?

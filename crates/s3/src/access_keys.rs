@@ -15,6 +15,7 @@ use s3s::{S3, S3Request, S3Response, S3Result, s3_error};
 use crate::counters::Counters;
 use crate::gateway::Gateway;
 use crate::memory::{Pool, Share};
+use crate::upload_holds::UploadHolds;
 
 pub struct AccessKey {
     pub id: String,
@@ -70,6 +71,7 @@ pub struct Dispatcher {
     pub upload_memory: Pool,
     pub download_memory: Pool,
     pub counters: Arc<Counters>,
+    pub upload_holds: UploadHolds,
 }
 
 impl Dispatcher {
@@ -83,7 +85,13 @@ impl Dispatcher {
         let (up, down) = shares.unzip();
         let (upload_memory, download_memory) =
             (self.upload_memory.within(up), self.download_memory.within(down));
-        Ok(Gateway { files, upload_memory, download_memory, counters: self.counters.clone() })
+        Ok(Gateway {
+            files,
+            upload_memory,
+            download_memory,
+            counters: self.counters.clone(),
+            upload_holds: self.upload_holds.clone(),
+        })
     }
 }
 

@@ -27,6 +27,7 @@ mod reads;
 mod side_chunks;
 mod signatures;
 mod tags;
+mod upload_holds;
 mod uploads;
 
 use std::io;
@@ -79,6 +80,7 @@ pub fn serve(
         upload_memory: upload_memory.clone(),
         download_memory: download_memory.clone(),
         counters: counters.clone(),
+        upload_holds: Default::default(),
     });
     service.set_auth(keys);
     let hosts = Hosts::new(domains);

@@ -503,6 +503,7 @@ impl S3 for Gateway {
         let scheme = scheme.map(|it| Scheme::asked_for(it.as_str(), input.checksum_type.as_ref()));
         let id = id_of(&input.bucket, &input.key)?;
         let upload_id = uploads::name_of(&id, rand::random(), scheme.transpose()?);
+        self.upload_holds.renew(self.files.client(), &id, Upload::outcome_of(&id, &upload_id)?);
         headers.remove("content-md5");
         if let Some(metadata) = Metadata::of_upload(&headers)? {
             Upload::open(&self.files, id, &upload_id).await?.keep(metadata).await?;
@@ -531,6 +532,11 @@ impl S3 for Gateway {
         let body = Body::new(&request, stream, input.content_length)?;
         let id = id_of(&input.bucket, &input.key)?;
         let upload = Upload::open(&self.files, id.clone(), &input.upload_id).await?;
+        self.upload_holds.renew(
+            self.files.client(),
+            &id,
+            Upload::outcome_of(&id, &input.upload_id)?,
+        );
         let (content, checksums) = self.store_parts(id, body).await?;
         let e_tag = Some(ETag::Strong(upload.add(input.part_number, &content).await?));
         let output = UploadPartOutput { e_tag, ..Default::default() };
@@ -598,7 +604,10 @@ impl S3 for Gateway {
         request: S3Request<AbortMultipartUploadInput>,
     ) -> Answer<AbortMultipartUploadOutput> {
         let AbortMultipartUploadInput { bucket, key, upload_id, .. } = request.input;
-        Upload::open(&self.files, id_of(&bucket, &key)?, &upload_id).await?.abort().await?;
+        let id = id_of(&bucket, &key)?;
+        let upload = Upload::open(&self.files, id.clone(), &upload_id).await?;
+        self.upload_holds.release(&Upload::outcome_of(&id, &upload_id)?);
+        upload.abort().await?;
         Ok(S3Response::new(AbortMultipartUploadOutput::default()))
     }
 }

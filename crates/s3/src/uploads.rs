@@ -96,6 +96,11 @@ impl Upload {
         }
     }
 
+    /// The chunk that is stored once the upload is completed or aborted.
+    pub fn outcome_of(id: &ChunkId, name: &str) -> S3Result<ChunkId> {
+        chunk_for(id, name, OUTCOME)
+    }
+
     /// The same for every attempt to complete this upload, and for no other upload.
     pub fn token(&self) -> u128 {
         self.token
@@ -284,9 +289,13 @@ impl Upload {
     }
 
     fn chunk_for(&self, fact: &str) -> S3Result<ChunkId> {
-        let digest = Digest::of(format!("S3 upload {} {fact}", self.name).as_bytes());
-        internal_id(&self.id, digest).map_err(|bad| to_s3(bad.into()))
+        chunk_for(&self.id, &self.name, fact)
     }
+}
+
+fn chunk_for(id: &ChunkId, upload: &str, fact: &str) -> S3Result<ChunkId> {
+    let digest = Digest::of(format!("S3 upload {upload} {fact}").as_bytes());
+    internal_id(id, digest).map_err(|bad| to_s3(bad.into()))
 }
 
 fn value_of(sums: &[(Algorithm, String)], algorithm: Algorithm) -> Option<&str> {

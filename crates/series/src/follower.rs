@@ -15,11 +15,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use chunkcast_client::{Commit, Cursor};
 use futures_util::future::{join_all, try_join_all};
+use tokio::time::Instant;
 
 use self::retries::Retries;
 use crate::core::{Block, Slots};
 use crate::given::Given;
-use crate::{Error, Series};
+use crate::{ArchiveOutage, Error, Series};
 
 /// A batch ends with the frame that takes it beyond this size.
 const BATCH_BYTES: usize = 16 << 20;
@@ -45,6 +46,7 @@ pub struct Follower {
     failed: Retries<Result<Batch, Error>>,
     /// The next call then belongs to the other blocks, or many failed ones would take every call.
     has_retry_failed: bool,
+    outage: ArchiveOutage,
     /// Those of which `recover` has given up a pack.
     with_lost_links: BTreeSet<u64>,
     batches: VecDeque<(u64, Result<Batch, Error>)>,
@@ -91,6 +93,7 @@ impl Series {
             changed: BTreeSet::new(),
             failed: Retries::default(),
             has_retry_failed: false,
+            outage: ArchiveOutage::default(),
             with_lost_links: BTreeSet::new(),
             batches: VecDeque::new(),
             given: Given::new(self.layout.clone(), from),
@@ -167,6 +170,16 @@ impl Follower {
         &mut self,
         longest: Duration,
     ) -> Result<Option<Vec<Frame>>, Error> {
+        let (began, timeout) = (Instant::now(), self.series.client.timeout());
+        let batch = self.advance(longest).await;
+        let frames = batch.map_err(|error| self.outage.judge(error, began, timeout))?;
+        if self.failed.is_empty() || frames.as_ref().is_some_and(|it| !it.is_empty()) {
+            self.outage.end();
+        }
+        Ok(frames)
+    }
+
+    async fn advance(&mut self, longest: Duration) -> Result<Option<Vec<Frame>>, Error> {
         if !self.ready.is_empty() {
             return Ok(Some(std::mem::take(&mut self.ready).into()));
         }

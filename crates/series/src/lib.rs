@@ -48,7 +48,7 @@ use chunkcast_files::Files;
 pub use self::arrivals::Arrivals;
 pub use self::codec::Codec;
 pub use self::core::{Answers, Ticket};
-pub use self::error::Error;
+pub use self::error::{ArchiveOutage, Error};
 pub use self::follower::{Follower, Frame};
 use self::format::Layout;
 pub use self::format::{Description, FRAME_LIMIT, MAX_BLOCK_FRAMES, MAX_FRAME_BYTES, MAX_MODULES};

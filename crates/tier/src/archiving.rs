@@ -2,14 +2,18 @@
 
 use std::sync::Arc;
 
-use chunkcast_archive::Error::{Damaged, Missing};
+use chunkcast_archive::Error::{Damaged, Missing, Unreadable as BadData};
 use chunkcast_archive::{Archive, Layout, Place, Store};
-use chunkcast_client::{Archived, Client, Run, RunStage, RunState, RunStep};
-use chunkcast_wire::{Digest, MAX_PLACE_BYTES};
+use chunkcast_client::{Archived, Client, Run, RunStage, RunState};
+use chunkcast_wire::Digest;
 
 use crate::copying::Copier;
-use crate::only_copies::OnlyCopies;
-use crate::{Error, Progress, Risks, mounts};
+use crate::only_copies::{OnlyCopies, Retired};
+use crate::recording::{Target, record};
+use crate::{Error, Progress, Risks, catalogue, mounts, retired_archives};
+
+/// How often a copy is begun, if runs within its own are retired meanwhile.
+const MAX_BEGINNINGS: usize = 8;
 
 /// What to do if a recorded archive may have only copies, and cannot be read.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -25,28 +29,44 @@ pub async fn prove(client: &Client, run: &Run, place: &Place) -> Result<Store, E
         return Err(chunkcast_client::Error::Denied.into());
     }
     let store = Store::open(place.clone(), client.timeout())?;
-    let layout = Layout::of(run);
+    let (layout, state) = (Layout::of(run), client.run_state(run.clone()).await?);
+    check_is_not_evicted_within(&state)?;
     if let Some(site) = store.site(&layout).await? {
+        store.stay_on(&site);
         mounts::check(client, &store, &site).await?;
         if site.is_borrowed {
             let (folder, mark) = (site.folder, place.name_of(layout.folder()));
             return Err(Error::Borrowed { folder, mark });
         }
     }
-    let state = client.run_state(run.clone()).await?;
-    if state.summary.stage == RunStage::Open
-        && state.summary.chunks + state.summary.evicted_chunks > 0
-    {
-        // While the run is open, what only that archive has can still be put back.
-        if state.summary.chunks > 0
-            && let latest @ Some(_) = latest(&store, run).await?
-        {
-            OnlyCopies::find(client, &state, (&store, latest)).await?;
+    // The mark is made only here, just after the mount was seen. Nothing is written where it is missing.
+    match state.summary.stage {
+        RunStage::Open if state.summary.chunks + state.summary.evicted_chunks > 0 => {
+            store.prepare().await?;
+            // While the run is open, what only that archive has can still be put back.
+            if state.summary.chunks > 0
+                && let latest @ Some(_) = latest(&store, run).await?
+            {
+                OnlyCopies::find(client, &state, (&store, latest)).await?;
+            }
+            store.has_conditional_writes(&layout).await?;
         }
-        store.prepare().await?;
-        store.has_conditional_writes(&layout).await?;
+        RunStage::Open | RunStage::Retired => {}
+        // A whole copy may lie on a medium that takes no write.
+        stage => match store.prepare().await {
+            Err(_) if stage == RunStage::Evicted && latest(&store, run).await?.is_some() => {}
+            prepared => prepared?,
+        },
     }
     Ok(store)
+}
+
+fn check_is_not_evicted_within(RunState { summary, archive }: &RunState) -> Result<(), Error> {
+    match archive.as_ref().filter(|it| summary.stage == RunStage::Evicted && it.run != summary.run)
+    {
+        Some(it) => Err(Error::EvictedWithin { run: summary.run.clone(), outer: it.run.clone() }),
+        None => Ok(()),
+    }
 }
 
 /// Seals a run, and returns once the log has recorded an archive of it at `place`.
@@ -63,16 +83,16 @@ pub async fn archive(
 ) -> Result<Archived, Error> {
     let before = client.run_state(run.clone()).await?.archive;
     let store = prove(client, run, place).await?;
-    let to = (&store, risks);
+    let to = Target { store: &store, risks, is_first: true };
     client.seal(run.clone()).await?;
     // The run is listed through the archives of its evicted runs, whose old places may be gone.
     for (stage, inner) in archives_within(client, run).await? {
         if stage == RunStage::Evicted && inner.place != place.to_string() {
             let state = client.run_state(inner.run.clone()).await?;
             if state.archive.as_ref() == Some(&inner)
-                && let Some(copy) = whole_copy(&store, &inner).await?
+                && let Some(copy) = whole_copy(client, &store, &inner).await?
             {
-                record(client, &state, (&copy, risks)).await?;
+                record(client, &state, &copy, to).await?;
             }
         }
     }
@@ -90,7 +110,21 @@ pub async fn archive(
             archive_sealed(client, state, to, unreadable, progress.clone()).await?;
         }
     }
+    retired_archives::take_along(client, &archived, &store, progress).await?;
     Ok(archived)
+}
+
+/// Writes or mends an evicted run's archive at `place`, and leaves the place that readers ask first.
+pub async fn add_place(
+    client: &Client,
+    run: &Run,
+    (place, risks): (&Place, Risks),
+    progress: Arc<Progress>,
+) -> Result<Archived, Error> {
+    let store = prove(client, run, place).await?;
+    let to = Target { store: &store, risks, is_first: false };
+    let state = client.run_state(run.clone()).await?;
+    archive_sealed(client, state, to, Unreadable::Refuse, progress).await
 }
 
 /// Those that the runs within this one have of their own, with the stages of those runs.
@@ -108,55 +142,88 @@ pub async fn archives_within(
 }
 
 /// `None` if it names nothing.
-async fn latest(store: &Store, run: &Run) -> Result<Option<Digest>, Error> {
+pub async fn latest(store: &Store, run: &Run) -> Result<Option<Digest>, Error> {
     match Archive::find_latest(store, run).await.1 {
-        Err(Missing(_) | Damaged(_)) => Ok(None),
+        Err(Missing(_) | Damaged(_) | BadData { .. }) => Ok(None),
         digest => Ok(Some(digest?)),
     }
 }
 
-/// A whole copy of the very same archive needs nothing from the old place.
-async fn whole_copy(store: &Store, old: &Archived) -> Result<Option<Archive>, Error> {
-    if latest(store, &old.run).await? == Some(old.manifest)
-        && let Ok(copy) = Archive::open(store.clone(), &old.run, old.manifest).await
-        && copy.verify().await.is_ok()
-    {
-        return Ok(Some(copy));
+/// A whole copy of an evicted run's archive needs nothing from the old place.
+async fn whole_copy(
+    client: &Client,
+    store: &Store,
+    old: &Archived,
+) -> Result<Option<Archive>, Error> {
+    let Some(digest) = latest(store, &old.run).await? else { return Ok(None) };
+    if digest != old.manifest {
+        let is_signed = old.other_places.iter().any(|it| it.manifest == digest)
+            || catalogue::had_same_chunks(client, old, digest).await?;
+        // It may lack retired runs, which are then taken from the old place while that has them.
+        let may_lack_some = async || {
+            let has_retired = client.first_retired_run(old.run.prefix()).await?.is_some();
+            Ok::<_, Error>(
+                has_retired && Archive::recorded_within(old, client.timeout()).await.is_ok(),
+            )
+        };
+        if !is_signed || may_lack_some().await? {
+            return Ok(None);
+        }
     }
-    Ok(None)
+    match Archive::open(store.clone(), &old.run, digest).await {
+        Ok(copy) if copy.verify().await.is_ok() => Ok(Some(copy)),
+        _ => Ok(None),
+    }
 }
 
 async fn archive_sealed(
     client: &Client,
     state: RunState,
-    (store, risks): (&Store, Risks),
+    to: Target<'_>,
     unreadable: Unreadable,
     progress: Arc<Progress>,
 ) -> Result<Archived, Error> {
+    check_is_not_evicted_within(&state)?;
+    if let Some(old) = state.archive.as_ref().filter(|_| state.summary.stage == RunStage::Evicted)
+        && let Some(copy) = whole_copy(client, to.store, old).await?
+    {
+        return record(client, &state, &copy, to).await;
+    }
+    for _ in 0..MAX_BEGINNINGS {
+        let retired = Retired::within(client, &state.summary.run).await?;
+        match write(client, (&state, &retired), to.store, unreadable, progress.clone()).await {
+            Ok(archive) => return record(client, &state, &archive, to).await,
+            Err(Error::Cluster(_) | Error::Changed)
+                if Retired::within(client, &state.summary.run).await? != retired => {}
+            Err(error) => return Err(error),
+        }
+    }
+    Err(Error::Changed)
+}
+
+/// Makes the run's latest archive in `store`, unless other runs within it are `retired` by then.
+async fn write(
+    client: &Client,
+    (state, retired): (&RunState, &Retired),
+    store: &Store,
+    unreadable: Unreadable,
+    progress: Arc<Progress>,
+) -> Result<Archive, Error> {
     let run = &state.summary.run;
     let before = latest(store, run).await?;
     let (is_evicted, layout) = (state.summary.stage == RunStage::Evicted, Layout::of(run));
     let mut mended = None;
     if let Some(old) = &state.archive {
-        if is_evicted && old.run != *run {
-            return Err(Error::EvictedWithin { run: run.clone(), outer: old.run.clone() });
-        }
-        if is_evicted && let Some(copy) = whole_copy(store, old).await? {
-            return record(client, &state, (&copy, risks)).await;
-        }
-        if old.place == store.place().to_string() {
-            // The place may have been emptied since, and filled by another cluster.
-            let latest = Archive::latest(store.clone(), &old.run).await;
-            mended = latest.ok().filter(|it| it.digest == old.manifest);
-        }
+        // The place may have been emptied since, and filled by another cluster.
+        let latest = Archive::latest(store.clone(), &old.run).await.ok();
+        mended = latest.filter(|it| old.at_each_place().any(|own| own.manifest == it.digest));
     }
-    let mut only_copies = OnlyCopies::find(client, &state, (store, before)).await?;
+    let mut only_copies = OnlyCopies::find(client, state, (store, before)).await?;
     let mut unchecked = std::mem::take(&mut only_copies.unchecked);
     unchecked
         .retain(|it| unreadable == Unreadable::Refuse || !matches!(it.1, Error::Unchecked { .. }));
     let has_only_copies = is_evicted || only_copies.entries().next().is_some();
 
-    store.prepare().await?;
     store.remove_drafts(layout.clone()).await;
     let copier = Arc::new(Copier {
         client: client.clone(),
@@ -167,6 +234,10 @@ async fn archive_sealed(
         progress,
     });
     let text = copier.copy_run(run).await?.encode();
+    // The listing has left such a run out, although the archive before has its only copy.
+    if Retired::within(client, run).await? != *retired {
+        return Err(Error::Changed);
+    }
     let manifest = Digest::of(&text);
     // An archive with the same manifest has the same IDs, whatever has become of it.
     if let Some((_, refusal)) = unchecked.into_iter().find(|it| it.0 != manifest) {
@@ -185,47 +256,5 @@ async fn archive_sealed(
     if has_only_copies {
         archive.verify().await?;
     }
-    record(client, &state, (&archive, risks)).await
-}
-
-/// The order follows from the state in which the work began, so the log drops it if another came first.
-/// An evicted run counts as before.
-async fn record(
-    client: &Client,
-    began: &RunState,
-    (archive, risks): (&Archive, Risks),
-) -> Result<Archived, Error> {
-    let site = archive.store().site(&Layout::of(&began.summary.run)).await?;
-    let mount = site.and_then(|it| it.mount.into_os_string().into_string().ok());
-    let mut new = Archived {
-        run: began.summary.run.clone(),
-        place: archive.place().to_string(),
-        mount: mount.filter(|it| it != "/"),
-        manifest: archive.digest,
-        chunks: archive.manifest.chunks,
-        bytes: archive.manifest.bytes,
-        serial: began.archive.as_ref().map_or(0, |it| it.serial).saturating_add(1),
-    };
-    if new.place_and_mount().len() > MAX_PLACE_BYTES {
-        new.mount = None;
-    }
-    let is_same = |it: &Archived| {
-        (it.place.clone(), it.manifest) == (archive.place().to_string(), archive.digest)
-    };
-    match &began.archive {
-        Some(old) if is_same(old) => {}
-        Some(old) if began.summary.stage == RunStage::Evicted => {
-            if old.place != new.place {
-                risks.check(client, archive.store(), &new.run).await?;
-            }
-            (new.chunks, new.bytes) = (old.chunks, old.bytes);
-            client.take_step(RunStep::Evict(new)).await?
-        }
-        _ => client.take_step(RunStep::Archive(new)).await?,
-    }
-    match client.run_state(began.summary.run.clone()).await?.archive {
-        Some(now) if is_same(&now) => Ok(now),
-        Some(other) => Err(Error::Overtaken(other.place)),
-        None => Err(chunkcast_client::Error::Retired.into()),
-    }
+    Ok(archive)
 }

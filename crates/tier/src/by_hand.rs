@@ -3,6 +3,8 @@
 use chunkcast_client::{Archived, Client};
 use tokio::runtime::{Builder, Runtime};
 
+use crate::Risks;
+
 /// They hash what is fetched, and what is read back.
 const MAX_HASHING_THREADS: usize = 16;
 
@@ -29,14 +31,20 @@ impl Drop for Threads {
     }
 }
 
-/// The run has left any other place. A `tier` that demands such a place reports it again.
+/// The run no longer depends on any other place, and this one may be mended. A `tier` that demands
+/// another place reports it again.
 pub async fn withdraw_findings(client: &Client, archived: &Archived) {
     let Ok(status) = client.status().await else { return };
-    for finding in &status.damaged_archives {
+    for finding in status.damaged_archives {
+        let is_mended = async || {
+            let places = std::slice::from_ref(&finding.place);
+            crate::scrub(client, &finding, places, Risks::default()).await.is_ok()
+        };
         if finding.run.prefix().starts_with(archived.run.prefix())
-            && finding.place != archived.place
+            && (finding.place != archived.place || is_mended().await)
+            && let Err(error) = client.note_archive(finding, false).await
         {
-            client.note_archive(&status, finding.clone(), false).await;
+            return tracing::warn!("`status` may still name an earlier archive: {error}");
         }
     }
 }

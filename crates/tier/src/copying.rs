@@ -3,12 +3,14 @@
 //! No state is kept but the archive itself. An object that is there already is verified and left
 //! alone, which is all that resuming takes.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
+use chunkcast_archive::Error::{Damaged, Missing, Unreadable};
 use chunkcast_archive::{
-    Archive, Content, Entry, Finding, Layout, Manifest, PAGE_CHUNKS, PageRef, Store, in_task,
-    inspect,
+    Archive, Content, Entry, Finding, Layout, Manifest, PAGE_CHUNKS, PageRef, Source, Store,
+    in_task, inspect,
 };
 use chunkcast_client::{Bytes, Client, Record, Run};
 use chunkcast_wire::{Chunk, Digest};
@@ -87,6 +89,60 @@ impl Copier {
         }
     }
 
+    /// Copies another archive of the run object for object, so that it keeps its manifest. Objects that
+    /// are damaged there are left out, with a warning.
+    pub async fn copy_archive(&self, old: &Archive) -> Result<(), Error> {
+        self.store.has_conditional_writes(&self.layout).await?;
+        let unread = |why| Error::Unchecked { run: old.manifest.run.clone(), why };
+        let leave_out = |outcome: Result<(), Error>| match outcome {
+            Err(Error::Unchecked {
+                why: why @ (Missing(_) | Damaged(_) | Unreadable { .. }),
+                ..
+            }) => {
+                tracing::warn!("it is left out of the copy of {}: {why}", old.manifest.run);
+                Ok(())
+            }
+            Err(Error::Unchecked { why, .. }) => Err(why.into()),
+            outcome => outcome,
+        };
+        let mut objects = BTreeMap::<String, BTreeMap<u64, Entry>>::new();
+        for page in &old.manifest.pages {
+            let copied = async {
+                let entries = old.page(page, Source::Any).await.map_err(unread)?;
+                let text = Entry::encode_page(&entries);
+                for entry in entries {
+                    let (key, offset) = entry.location();
+                    // A chunk with no bytes has the offset of the next.
+                    let rank = 2 * offset + u64::from(entry.chunk.size > 0);
+                    objects.entry(key.into()).or_default().insert(rank, entry);
+                }
+                self.keep_text(&self.layout.index(page.digest), text, async { true }).await
+            };
+            leave_out(copied.await)?;
+        }
+        for (key, entries) in objects {
+            // A page that is lost may have named some of its parts.
+            let follow =
+                |end, it: &Entry| (it.location().1 == end).then(|| end + u64::from(it.chunk.size));
+            if entries.values().try_fold(0, follow).is_none() {
+                continue;
+            }
+            let contents = Vec::from_iter(entries.values().map(|it| Content::from(&it.chunk)));
+            let pieces = stream::iter(entries.into_values())
+                .then(|it| async move { old.read(&it).await.map_err(unread) });
+            let is_own = key.starts_with(self.layout.folder());
+            leave_out(
+                self.keep(&key, &contents, Box::pin(pieces), async { is_own }).await.map(drop),
+            )?;
+        }
+        self.keep_text(&self.layout.manifest(old.digest), old.manifest.encode(), async { true })
+            .await?;
+        self.store.sync_names().await?;
+        let (latest, _) = Archive::find_latest(&self.store, &old.manifest.run).await;
+        self.keep_text(&latest, format!("{}\n", old.digest).into(), async { false }).await?;
+        Ok(self.store.sync_names().await?)
+    }
+
     async fn copy(&self, Object { key, records }: Object) -> Result<(), Error> {
         let (size, contents) =
             (size_of_all(&records), Vec::from_iter(records.iter().map(content_of)));
@@ -157,12 +213,15 @@ impl Copier {
         may_replace: impl Future<Output = bool>,
     ) -> Result<Finding, Error> {
         let in_the_way = || Error::InTheWay(self.store.place().name_of(key));
-        let before = inspect(&self.store, key, contents).await?;
+        let (before, refusal) = match inspect(&self.store, key, contents).await {
+            Err(error @ Unreadable { .. }) => (Finding::Different, Some(error.into())),
+            found => (found?, None),
+        };
         if before == Finding::Sound {
             return Ok(before);
         }
         if before == Finding::Different && !may_replace.await {
-            return Err(in_the_way());
+            return Err(refusal.unwrap_or_else(in_the_way));
         }
         let size = contents.iter().map(|it| u64::from(it.size)).sum();
         let written = self.write(key, size, pieces, before == Finding::Different).await;

@@ -109,15 +109,19 @@ async fn less_retired(
 }
 
 /// Looks chunks up in an archive, in order of ID.
-struct Search<'a> {
+pub struct Search<'a> {
     archive: &'a Archive,
     page: Vec<Entry>,
 }
 
-impl Search<'_> {
+impl<'a> Search<'a> {
+    pub fn new(archive: &'a Archive) -> Search<'a> {
+        Search { archive, page: Vec::new() }
+    }
+
     /// The log may have a record with no bytes in place of a chunk, which is withheld or stands for a
     /// lost pack. The archive knows better then.
-    async fn demand(&mut self, chunk: &Chunk) -> Result<(), Error> {
+    pub async fn demand(&mut self, chunk: &Chunk) -> Result<(), Error> {
         if self.page.last().is_none_or(|last| last.chunk.id < chunk.id)
             && let Some(next) = self.archive.pages_from(chunk.id.as_str()).first()
         {
@@ -137,7 +141,7 @@ pub async fn has_every_chunk(archive: &Archive, client: &Client) -> Result<(), E
 
 async fn has_chunks(archive: &Archive, client: &Client, among: Among) -> Result<(), Error> {
     let mut records = plan::records_in(client, &archive.manifest.run, among);
-    let mut search = Search { archive, page: Vec::new() };
+    let mut search = Search::new(archive);
     while let Some(record) = records.try_next().await? {
         search.demand(&record.chunk).await?;
     }
@@ -153,7 +157,7 @@ async fn has_what_inner_archives_have(archive: &Archive, client: &Client) -> Res
                 Archive::recorded_within(&inner, client.timeout()).await.map_err(unchecked)?;
             let surplus = Surplus::of(client, &inner.run, &other).await?;
             surplus.unread.map_or(Ok(()), |why| Err(unchecked(why)))?;
-            let mut search = Search { archive, page: Vec::new() };
+            let mut search = Search::new(archive);
             for entry in surplus.lost {
                 search.demand(&entry.chunk).await?;
             }

@@ -7,14 +7,20 @@
 
 mod archiving;
 mod by_hand;
+mod catalogue;
 mod copying;
 mod evicting;
+mod fullness;
 mod lasting;
+mod ledgers;
 mod metrics;
 mod mounts;
 mod only_copies;
 mod plan;
 mod policy;
+mod quiet;
+mod recording;
+mod retired_archives;
 mod scrubbing;
 mod steps;
 mod survey;
@@ -98,8 +104,8 @@ pub enum Error {
     Linked(String),
     #[error("the run has changed while it was compared with its archive; try again")]
     Changed,
-    #[error("{0} and {1} lead to the same folder, so they would hold only one copy")]
-    SameFolder(String, String),
+    #[error("{0} and {1} lead to the same folder or bucket, so they would hold only one copy")]
+    SamePlace(String, String),
     #[error("a client may still be writing to the run")]
     InUse,
     #[error(
@@ -123,7 +129,7 @@ impl Error {
             Error::Archive(chunkcast_archive::Error::BadPlace(_))
             | Error::NotArchived(_)
             | Error::OnSystemDisk(_)
-            | Error::SameFolder(..)
+            | Error::SamePlace(..)
             | Error::Expires { .. }
             | Error::EvictedWithin { .. }
             | Error::ArchivedWithin { .. } => ErrorKind::BadInput,

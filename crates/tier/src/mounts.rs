@@ -11,6 +11,7 @@ use chunkcast_archive::{Archive, OWN_FOLDER, Place, Presence, Site, Store};
 use chunkcast_client::{Archived, Client, Wait};
 
 use crate::Error;
+use crate::catalogue::for_each_archive;
 
 pub async fn check(client: &Client, store: &Store, site: &Site) -> Result<(), Error> {
     let presence = store.presence().await?;
@@ -21,9 +22,9 @@ pub async fn check(client: &Client, store: &Store, site: &Site) -> Result<(), Er
     let mut missing =
         BTreeMap::from_iter(site.missing_mount.clone().map(|point| (point, BTreeSet::new())));
     // A mark vouches for its own file system, and another may belong within the place.
-    if !is_marked || site.is_bare {
-        missing.extend(missing_mounts(client, site).await?);
-    }
+    let is_missing =
+        |point: &Path| site.folder.starts_with(point) && !site.mount.starts_with(point);
+    missing.extend(client.archives_by_mount().await?.into_iter().filter(|it| is_missing(&it.0)));
     for (point, mut places) in missing {
         let vouching = if site.root.starts_with(&point) { &site.root } else { &point };
         places.extend([vouching.clone(), point.clone()]);
@@ -38,38 +39,6 @@ pub async fn check(client: &Client, store: &Store, site: &Site) -> Result<(), Er
 
 fn refusal(store: &Store, why: String) -> Error {
     Error::Unmounted { why, mark: store.place().name_of(OWN_FOLDER) }
-}
-
-/// The mount points around the site that have ever taken an archive and are none now, with the places
-/// of those archives.
-async fn missing_mounts(
-    client: &Client,
-    site: &Site,
-) -> Result<BTreeMap<PathBuf, BTreeSet<PathBuf>>, Error> {
-    let mut missing = BTreeMap::<_, BTreeSet<_>>::new();
-    for_each_archive(client, |Archived { place, mount, .. }| {
-        if let Some(point) = mount
-            && site.folder.starts_with(point)
-            && !site.mount.starts_with(point)
-        {
-            missing.entry(point.into()).or_default().insert(place.into());
-        }
-    })
-    .await?;
-    Ok(missing)
-}
-
-/// Visits every archive that was ever recorded. The catalogue tells of them even in doubtful runs.
-async fn for_each_archive(client: &Client, mut visit: impl FnMut(&Archived)) -> Result<(), Error> {
-    let mut read = 0;
-    loop {
-        let entries = client.catalogue(read).await?;
-        if entries.is_empty() {
-            return Ok(());
-        }
-        read += entries.len() as u64;
-        entries.iter().filter_map(|it| it.fact.order()?.target.archive()).for_each(&mut visit);
-    }
 }
 
 /// Whether any of these places lies at or beneath `point`, and is marked. Then the files are there, as

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use chunkcast_archive::Error::{Damaged, Missing};
+use chunkcast_archive::Error::{Damaged, Missing, Unreadable};
 use chunkcast_archive::{Archive, Entry, Layout, Source, Store};
 use chunkcast_client::{Archived, Bytes, ChunkId, Client, Record, Run, RunStage, RunState};
 use chunkcast_files::is_undecided;
@@ -35,6 +35,10 @@ impl Retired {
 
     pub fn runs(&self) -> &BTreeSet<Run> {
         &self.0
+    }
+
+    pub fn has_one_within(&self, run: &Run) -> bool {
+        self.0.range::<Run, _>(run..).next().is_some_and(|it| it.prefix().starts_with(run.prefix()))
     }
 
     pub fn covers(&self, id: &ChunkId) -> bool {
@@ -134,6 +138,9 @@ impl OnlyCopies {
             if !was_recovered {
                 found.excuse_unchecked(is_here)?;
             }
+            for other in recorded.at_each_place().skip(1) {
+                found.take_rest_from(client, run, &other).await?;
+            }
         }
         let recorded = state.archive.as_ref().filter(|it| it.place == store.place().to_string());
         if let Some(latest) = latest.filter(|&it| recorded.is_none_or(|own| own.manifest != it)) {
@@ -217,6 +224,26 @@ impl OnlyCopies {
         self.take_retired(&archive, surplus.retired).await
     }
 
+    /// Another place of the recorded archive may still have retired chunks that the first has lost.
+    async fn take_rest_from(
+        &mut self,
+        client: &Client,
+        run: &Run,
+        other: &Archived,
+    ) -> Result<(), Error> {
+        let taken = async {
+            let archive = Arc::new(Archive::recorded_within(other, client.timeout()).await?);
+            let mut retired = Surplus::of(client, run, &archive).await?.retired;
+            retired.retain(|it| !self.chunks.contains_key(&it.chunk.id));
+            self.take_retired(&archive, retired).await
+        };
+        match taken.await {
+            // That place stays as it is.
+            Err(Error::Archive(_)) => Ok(()),
+            taken => taken,
+        }
+    }
+
     /// It is another cluster's, or one that the log has forgotten, or that of a killed `archive`.
     async fn take_from_unrecorded(
         &mut self,
@@ -258,9 +285,16 @@ impl OnlyCopies {
         entries: Vec<Entry>,
     ) -> Result<(), Error> {
         for entry in entries {
-            match archive.read(&entry).await {
+            let mut read = archive.read(&entry).await;
+            // A place that is away for a moment may give the same error as a bad sector.
+            let is_bad_sector =
+                matches!(read, Err(Unreadable { .. })) && archive.is_in_reach().await && {
+                    read = archive.read(&entry).await;
+                    matches!(read, Err(Unreadable { .. })) && archive.is_in_reach().await
+                };
+            match read {
                 Ok(_) => self.add(archive, entry),
-                Err(why @ (Missing(_) | Damaged(_))) => {
+                Err(why) if is_bad_sector || matches!(why, Missing(_) | Damaged(_)) => {
                     tracing::warn!("{} is retired, and is left out: {why}", entry.chunk.id);
                     self.broken.insert(entry.location().0.into());
                 }
@@ -311,6 +345,6 @@ impl OnlyCopies {
 
     pub async fn read(&self, id: &ChunkId) -> Option<Result<Bytes, Error>> {
         let (archive, entries) = self.chunks.get(id)?;
-        Some(archive.read(&entries[0]).await.map_err(Error::from))
+        Some(archive.read_any(entries).await.map_err(Error::from))
     }
 }

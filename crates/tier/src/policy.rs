@@ -38,12 +38,12 @@ impl Default for Policy {
 pub(crate) struct Rule {
     /// Which runs are archived, each by itself: names between slashes, of which `*` stands for any.
     pub runs: String,
-    /// A place, or several that must all have a run before it is evicted. Reads come only from the first,
-    /// until `archive RUN OTHER` turns them. A folder must exist.
+    /// A place, or several that must all have a run before it is evicted. Readers ask them in this
+    /// order. A folder must exist.
     #[serde(deserialize_with = "places")]
     pub archive: Vec<String>,
-    /// A run is sealed and archived once it has had no commit and no user for this long. A sealed run is
-    /// archived at once.
+    /// A run is sealed and archived once `tier` has seen it have no commit and no user for this long. A
+    /// sealed run is archived at once.
     #[serde(rename = "archive_after_s", deserialize_with = "seconds")]
     pub archive_after: Duration,
     /// An archived run is evicted this long after its last commit. Never by default.
@@ -94,8 +94,9 @@ impl Rule {
         Risks { system_disk: self.system_disk, may_expire: self.may_expire }
     }
 
-    /// The places that must all have a run. With only one, any archive that the log records will do.
-    pub fn demanded_places(&self) -> &[String] {
+    /// The places that must all have an evicted run. A rule with one place may have had another, where
+    /// its earlier runs are.
+    pub fn scrubbed_places(&self) -> &[String] {
         if self.archive.len() > 1 { &self.archive } else { &[] }
     }
 

@@ -1,29 +1,31 @@
 //! Reading the archives of evicted runs again, and having `status` show the damaged ones.
 //!
-//! The voters keep such findings only in memory. A rule's ledger keeps them for good, with how far its
-//! scrub has come, and lies in the rule's own archive so that `tier` needs no disk.
+//! A rule's ledger keeps how far its scrub has come, and the findings for which `status` has no room.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, UNIX_EPOCH};
 
-use chunkcast_archive::Error::Missing;
-use chunkcast_archive::{Archive, Layout, Place, Source, Store};
+use chunkcast_archive::{Archive, Layout, Place, Store};
 use chunkcast_client::{ArchiveAt, Client, Run, RunStage};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
+use crate::archiving::add_place;
 use crate::policy::Rule;
-use crate::{Error, Metrics, Policy, Risks};
+use crate::steps::existing;
+use crate::{Error, Metrics, Policy, Risks, ledgers};
 
 /// With so many findings the scrub goes no further until some are mended.
 const MAX_DAMAGED: usize = 4096;
-const MAX_LEDGER_BYTES: u64 = 16 << 20;
+/// A place is written again from the run's others once it has failed for this long. A file system that
+/// is being mounted or restored fails for a while too, and a mend that has failed waits as long.
+const MEND_AFTER: Duration = Duration::from_secs(20);
 /// Damaged archives are read again for one over this of the time, at most.
 const RECHECK_SHARE: u32 = 10;
 
-/// Reads the whole archive of an evicted run. `others` are places that should have one too, and any
+/// Reads the whole archive of a run. `others` are places that should have one too, and any
 /// third place passes, since nothing is read from it any more.
 pub async fn check(
     client: &Client,
@@ -33,12 +35,14 @@ pub async fn check(
 ) -> Result<(), Error> {
     let state = client.run_state(run.clone()).await?;
     let is_evicted = state.summary.stage == RunStage::Evicted;
-    let archive = match state.archive.filter(|it| is_evicted && it.run == *run) {
-        Some(it) if it.place == *place => Archive::recorded_within(&it, client.timeout()).await?,
-        Some(_) if others.contains(place) => {
-            Archive::latest(Store::open(Place::parse(place)?, client.timeout())?, run).await?
-        }
-        _ => return Ok(()),
+    let own = state.archive.filter(|it| it.run == *run);
+    let recorded = own.iter().flat_map(|it| it.at_each_place()).find(|it| it.place == *place);
+    let is_first = own.as_ref().is_some_and(|it| it.place == *place);
+    let is_gone = state.summary.stage == RunStage::Retired || is_evicted && own.is_none();
+    let archive = match recorded {
+        _ if is_gone || !is_first && !others.contains(place) => return Ok(()),
+        Some(it) => Archive::recorded_within(&it, client.timeout()).await?,
+        None => Archive::latest(Store::open(Place::parse(place)?, client.timeout())?, run).await?,
     };
     archive.verify().await?;
     risks.check_expiry(archive.store())
@@ -112,14 +116,15 @@ impl Scrubber {
     async fn keep_ledger(&self, saved: &mut Option<Ledger>) -> Result<(), Error> {
         let store = || Store::open(Place::parse(&self.rule.archive[0])?, self.client.timeout());
         let layout = Layout::of_rule(&self.rule.runs);
+        let key = layout.ledger();
         if saved.is_none() {
-            let loaded = saved.insert(load(&store()?, &layout).await?).clone();
+            let loaded = saved.insert(ledgers::load::<Ledger>(&store()?, &key).await?).clone();
             let mut ledger = self.ledger();
             *ledger = Ledger { damaged: &ledger.damaged | &loaded.damaged, ..loaded };
         }
         let ledger = self.ledger().clone();
         if saved.as_ref() != Some(&ledger) {
-            save(&store()?, &layout, &ledger).await?;
+            ledgers::save(&store()?, (&layout, &key), &ledger).await?;
             *saved = Some(ledger);
         }
         Ok(())
@@ -129,16 +134,16 @@ impl Scrubber {
     async fn step(&self) -> Result<bool, Error> {
         let mut ledger = self.ledger().clone();
         let now = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64();
-        let is_due = (now - ledger.began_at).abs() >= self.rule.scrub_every.as_secs_f64();
+        let since = (now - ledger.began_at).abs();
+        let is_due = since.is_nan() || since >= self.rule.scrub_every.as_secs_f64();
         if !ledger.is_in_a_pass && !is_due || ledger.damaged.len() >= MAX_DAMAGED {
             return Ok(false);
         }
         let next = self.next_run(ledger.after.take()).await?;
         if let Some(run) = &next {
             let recorded = self.client.run_state(run.clone()).await?.archive.map(|it| it.place);
-            // A rule with one place may have had another, where its earlier runs are.
-            for place in BTreeSet::from_iter(recorded.iter().chain(self.rule.demanded_places())) {
-                self.examine(ArchiveAt { run: run.clone(), place: place.clone() }).await?;
+            for place in BTreeSet::from_iter(recorded.iter().chain(self.rule.scrubbed_places())) {
+                self.examine(&ArchiveAt { run: run.clone(), place: place.clone() }, false).await?;
             }
             self.metrics.scrubbed_runs.fetch_add(1, Relaxed);
         }
@@ -160,67 +165,88 @@ impl Scrubber {
         }
     }
 
-    /// Fails only if the cluster does.
-    async fn examine(&self, archive: ArchiveAt) -> Result<(), Error> {
-        let places = self.rule.demanded_places();
-        match check(&self.client, &archive, places, self.rule.risks()).await {
-            Err(error @ Error::Cluster(_)) => return Err(error),
+    /// Returns whether the archive fails. It fails itself only if the cluster does.
+    async fn examine(&self, archive: &ArchiveAt, is_shown: bool) -> Result<bool, Error> {
+        let (places, state) =
+            (self.rule.scrubbed_places(), self.client.run_state(archive.run.clone()).await?);
+        // The steps see to the places of a run that the cluster has.
+        if !state.summary.stage.is_freed() {
+            self.ledger().damaged.remove(archive);
+            return Ok(false);
+        }
+        let mut checked = check(&self.client, archive, places, self.rule.risks()).await;
+        // Readers do not yet turn to it, as when an earlier release has evicted the run.
+        if let Some(recorded) = state.archive.filter(|it| it.run == archive.run)
+            && checked.is_ok()
+            && places.contains(&archive.place)
+            && recorded.at_each_place().all(|it| it.place != archive.place)
+        {
+            checked = self.mend(archive).await;
+        }
+        match &checked {
+            Err(Error::Cluster(error)) => return Err(error.clone().into()),
             Err(error) => {
                 if self.ledger().damaged.insert(archive.clone()) {
                     tracing::error!("the archive of {} fails its scrub: {error}", archive.run);
                 }
             }
             Ok(()) => {
-                if self.ledger().damaged.remove(&archive) {
+                if self.ledger().damaged.remove(archive) | is_shown {
                     tracing::info!("the archive of {} no longer fails its scrub", archive.run);
-                    self.client.note_archive(&self.client.status().await?, archive, false).await;
+                    self.client.note_archive(archive.clone(), false).await?;
                 }
             }
         }
-        Ok(())
+        Ok(checked.is_err())
     }
 
+    async fn mend(&self, ArchiveAt { run, place }: &ArchiveAt) -> Result<(), Error> {
+        let (place, progress) =
+            (existing(&self.client, place).await?, self.metrics.progress.clone());
+        add_place(&self.client, run, (&place, self.rule.risks()), progress).await.map(drop)
+    }
+
+    /// It also takes over the findings that only `status` has, so that they go once they are mended.
     async fn keep_rechecking(&self) {
+        let mut failing_since = BTreeMap::<ArchiveAt, Instant>::new();
         loop {
-            let (began, damaged) = (Instant::now(), self.ledger().damaged.clone());
-            for archive in damaged {
-                // The next round asks the cluster again.
-                let _ = self.examine(archive).await;
+            let (began, status) = (Instant::now(), self.client.status().await);
+            let mut shown =
+                BTreeSet::from_iter(status.into_iter().flat_map(|it| it.damaged_archives));
+            shown.retain(|it| self.is_own(&it.run));
+            let (all, earlier) =
+                (&self.ledger().damaged | &shown, std::mem::take(&mut failing_since));
+            for archive in all {
+                let mut since = earlier.get(&archive).copied().unwrap_or(began);
+                if since.elapsed() >= MEND_AFTER
+                    && self.rule.scrubbed_places().contains(&archive.place)
+                {
+                    if let Err(error) = self.mend(&archive).await {
+                        tracing::error!("the archive of {} is not mended: {error}", archive.run);
+                    }
+                    since = Instant::now();
+                }
+                // After an error, the next round asks the cluster again.
+                if self.examine(&archive, shown.contains(&archive)).await.unwrap_or(true) {
+                    failing_since.insert(archive, since);
+                }
             }
             sleep(self.every.max(began.elapsed() * RECHECK_SHARE)).await;
         }
     }
 
-    /// A finding that only the voters have is taken over, so that it is withdrawn once it is mended.
     async fn keep_voters_informed(&self) {
         loop {
             if let Ok(status) = self.client.status().await {
                 let shown = &status.damaged_archives;
-                let unshown = {
-                    let damaged = &mut self.ledger().damaged;
-                    damaged.extend(shown.iter().filter(|it| self.is_own(&it.run)).cloned());
-                    damaged.iter().find(|it| !shown.contains(it)).cloned()
-                };
+                let unshown = self.ledger().damaged.iter().find(|it| !shown.contains(it)).cloned();
                 self.metrics.damaged_archives.store(shown.len() as u64, Relaxed);
                 if let Some(archive) = unshown {
-                    self.client.note_archive(&status, archive, true).await;
+                    // The next round tells it again.
+                    let _ = self.client.note_archive(archive, true).await;
                 }
             }
             sleep(self.every).await;
         }
     }
-}
-
-/// A ledger that is missing or damaged has the scrub begin again, which finds all that it said.
-async fn load(store: &Store, layout: &Layout) -> Result<Ledger, Error> {
-    match store.read(&layout.ledger(), 0..MAX_LEDGER_BYTES, Source::Any).await {
-        Err(Missing(_)) => Ok(Ledger::default()),
-        read => Ok(toml::from_str(&String::from_utf8_lossy(&read?.0)).unwrap_or_default()),
-    }
-}
-
-async fn save(store: &Store, layout: &Layout, ledger: &Ledger) -> Result<(), Error> {
-    let text = toml::to_string(ledger).expect("TOML has all of its types");
-    let draft = store.create(layout, &layout.ledger(), text.len() as u64, true).await?;
-    Ok(draft.append(vec![text.into()]).await?.commit().await?)
 }

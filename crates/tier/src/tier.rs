@@ -1,21 +1,21 @@
 //! Deciding which runs to archive and evict, and keeping that work going.
 //!
-//! The clock decides only when a step is taken. What makes a step safe is in the step itself.
+//! Time decides only when a step is taken. What makes a step safe is in the step itself.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, SystemTime};
 
-use chunkcast_client::{Archived, Client, ClusterStatus, KnownHolds, Run, RunStage, RunSummary};
-use chunkcast_wire::{REPLICAS, ServerStatus, Space};
+use chunkcast_client::{Client, ClusterStatus, KnownHolds, Run, RunStage, RunSummary};
+use chunkcast_wire::plant::{Flaw, planted};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 
-use crate::policy::Rule;
+use crate::fullness::{bytes_above, is_full};
+use crate::quiet::{Interval, Keeper, Ledger, MAX_SAVED_SPELLS, Watch};
 use crate::scrubbing::Scrubber;
-use crate::steps::{Step, take_step};
+use crate::steps::{Step, Work};
 use crate::survey::runs_of;
 use crate::{Error, Metrics, Policy};
 
@@ -33,8 +33,15 @@ const MAX_LATENESS: Duration = Duration::from_secs(2);
 struct Candidate {
     summary: RunSummary,
     rule: usize,
-    /// Since its last commit, or if it is open, since its last hold if that is later.
+    watch: Watch,
+    /// Since its last commit.
     age: Duration,
+    /// No run has gone longer without a commit or a hold.
+    is_idlest: bool,
+    /// This process has found it at every place of its rule.
+    is_placed: bool,
+    /// The places for which `status` names it.
+    findings: BTreeSet<String>,
 }
 
 struct Job {
@@ -53,24 +60,27 @@ struct Failure {
 #[derive(Clone, Copy)]
 struct Service {
     since: Instant,
-    /// The start of the last survey.
+    /// The end of the last survey, and what that took.
     until: Instant,
+    survey_took: Duration,
     is_full: bool,
     /// The log's. An outage between two surveys shows as an election.
     term: u64,
 }
 
+type Calendar = Box<dyn Fn() -> SystemTime + Send + Sync>;
+
 pub struct Tier {
     client: Client,
     policy: Policy,
     metrics: Arc<Metrics>,
-    /// The last survey in which a client held each open run, or one within it.
-    held_at: BTreeMap<Run, Instant>,
-    /// As of the last survey. They take no writes, so they count as held until their doubt has ended.
-    doubtful: BTreeSet<Run>,
+    calendar: Calendar,
+    /// By rule.
+    keepers: Vec<Keeper>,
     /// The last survey has heard of every connected client's holds.
     knows_holds: bool,
-    /// As of the last survey, oldest first.
+    has_surveyed: bool,
+    /// As of the last survey that succeeded, oldest first.
     candidates: Vec<Candidate>,
     /// What must yet be evicted for the cluster's fullness, counting each chunk once.
     excess_bytes: u64,
@@ -78,10 +88,8 @@ pub struct Tier {
     is_freeing: bool,
     /// `None` during an outage.
     service: Option<Service>,
-    /// When each run that has no time of commit was first seen so.
-    undated: BTreeMap<Run, Instant>,
     jobs: BTreeMap<Run, Job>,
-    running: JoinSet<(Run, Result<Archived, Error>)>,
+    running: JoinSet<(Run, Result<(), Error>)>,
     failures: BTreeMap<Run, Failure>,
 }
 
@@ -91,42 +99,54 @@ impl Tier {
             client,
             policy,
             metrics,
-            held_at: BTreeMap::new(),
-            doubtful: BTreeSet::new(),
+            calendar: Box::new(SystemTime::now),
+            keepers: Vec::new(),
             knows_holds: false,
+            has_surveyed: false,
             candidates: Vec::new(),
             excess_bytes: 0,
             is_freeing: false,
             service: None,
-            undated: BTreeMap::new(),
             jobs: BTreeMap::new(),
             running: JoinSet::new(),
             failures: BTreeMap::new(),
         }
     }
 
+    /// For a simulator.
+    #[doc(hidden)]
+    pub fn with_calendar(self, calendar: impl Fn() -> SystemTime + Send + Sync + 'static) -> Tier {
+        Tier { calendar: Box::new(calendar), ..self }
+    }
+
     /// Returns only if the key is refused. It may be dropped at any moment.
     pub async fn run(mut self) -> chunkcast_client::Error {
         use chunkcast_client::Error::{Denied, Stopped};
-        let (mut survey_at, mut scrubbers) = (Instant::now(), JoinSet::new());
-        let rules = self.policy.rules.iter().enumerate();
-        for (number, _) in rules.filter(|(_, rule)| !rule.scrub_every.is_zero()) {
-            let (client, metrics) = (self.client.clone(), self.metrics.clone());
-            scrubbers.spawn(Scrubber::new(client, &self.policy, number, metrics).run());
+        let mut tasks = JoinSet::new();
+        for (number, rule) in self.policy.rules.iter().enumerate() {
+            let (keeper, keeping) = Keeper::new(rule, self.client.timeout());
+            self.keepers.push(keeper);
+            tasks.spawn(keeping);
+            if !rule.scrub_every.is_zero() {
+                let (client, metrics) = (self.client.clone(), self.metrics.clone());
+                tasks.spawn(Scrubber::new(client, &self.policy, number, metrics).run());
+            }
         }
         loop {
-            match self.survey(survey_at).await {
+            let surveyed = self.survey().await;
+            match &surveyed {
                 Ok(()) => _ = self.metrics.surveys.fetch_add(1, Relaxed),
-                Err(error @ (Denied | Stopped)) => return error,
+                Err(error @ (Denied | Stopped)) => return error.clone(),
                 Err(error) => {
                     tracing::warn!("the runs cannot be listed: {error}");
-                    self.candidates.clear();
                     self.service = None;
                 }
             }
-            survey_at = Instant::now() + self.policy.every;
+            let survey_at = Instant::now() + self.policy.every;
             loop {
-                self.start_steps();
+                if surveyed.is_ok() {
+                    self.start_steps();
+                }
                 let ended = tokio::select! {
                     biased;
                     () = sleep_until(survey_at) => break,
@@ -140,42 +160,57 @@ impl Tier {
         }
     }
 
-    async fn survey(&mut self, due_at: Instant) -> Result<(), chunkcast_client::Error> {
-        // Read first, so that a slow survey makes no run look idle.
-        let (now, began_at, mut found) = (SystemTime::now(), Instant::now(), BTreeMap::new());
-        let mut doubtful = BTreeSet::new();
+    async fn survey(&mut self) -> Result<(), chunkcast_client::Error> {
+        let (calendar, began_at, mut found) = ((self.calendar)(), Instant::now(), BTreeMap::new());
         for (number, rule) in self.policy.rules.iter().enumerate() {
-            let own = runs_of(&self.client, rule).await?;
-            doubtful.extend(own.doubtful);
-            for summary in own.summaries {
-                let age = match summary.last_commit {
-                    Some(last) => now.duration_since(last.into()).unwrap_or_default(),
-                    None => began_at - *self.undated.entry(summary.run.clone()).or_insert(began_at),
-                };
-                found.entry(summary.run.clone()).or_insert(Candidate {
-                    summary,
-                    rule: number,
-                    age,
-                });
+            for summary in runs_of(&self.client, rule).await?.summaries {
+                // A run may appear between two rules' listings, so only its name decides.
+                if !self.policy.rules[..number].iter().any(|it| it.concerns(&summary.run)) {
+                    found.insert(summary.run.clone(), (summary, number));
+                }
             }
         }
-        self.failures.retain(|run, _| found.contains_key(run));
-        self.undated
-            .retain(|run, _| found.get(run).is_some_and(|it| it.summary.last_commit.is_none()));
-        self.candidates = found.into_values().collect();
         let status = self.client.status().await?;
-        let were_doubtful = std::mem::replace(&mut self.doubtful, doubtful);
-        self.held_at.extend(were_doubtful.into_iter().map(|run| (run, Instant::now())));
-        self.heed_holds(&status, began_at).await;
-        self.candidates.sort_by_key(|it| std::cmp::Reverse(it.age));
+        let KnownHolds { holds, is_complete } = self.client.holds(&status, "").await?;
+        let now = Instant::now();
+        let interval = self.note_service(&status, began_at, now);
+        self.knows_holds = is_complete;
+        self.failures.retain(|run, _| found.contains_key(run));
 
-        // Nor is anything known of a time in which this process was paused.
-        let unbroken = self.service.filter(|it| {
-            it.term == status.term && began_at.saturating_duration_since(due_at) <= MAX_LATENESS
-        });
-        let (since, term) = (unbroken.map_or_else(Instant::now, |it| it.since), status.term);
-        self.service =
-            is_full(&status).map(|is_full| Service { since, until: began_at, is_full, term });
+        let mut earlier =
+            BTreeMap::from_iter(self.candidates.drain(..).map(|it| (it.summary.run.clone(), it)));
+        let mut idlest = None;
+        for (run, (summary, rule)) in found {
+            let is_held = summary.stage == RunStage::Open && holds.protects(&run);
+            let (watch, is_placed) = match earlier.remove(&run) {
+                Some(Candidate { mut watch, is_placed, .. }) => {
+                    watch.on_survey(now, &summary, is_held, interval);
+                    (watch, is_placed)
+                }
+                None => (Watch::new(now, &summary, self.has_surveyed, is_held), false),
+            };
+            let by_calendar =
+                summary.last_commit.and_then(|it| calendar.duration_since(it.into()).ok());
+            let rank = (watch.idle_for(now, by_calendar), std::cmp::Reverse(summary.last_commit));
+            idlest = idlest.max((!is_held).then_some((rank, self.candidates.len())));
+            let findings = status.damaged_archives.iter().filter(|it| it.run == run);
+            let (findings, age) =
+                (findings.map(|it| it.place.clone()).collect(), watch.age(now, by_calendar));
+            self.candidates.push(Candidate {
+                summary,
+                rule,
+                watch,
+                age,
+                is_idlest: false,
+                is_placed,
+                findings,
+            });
+        }
+        idlest.inspect(|&(_, place)| self.candidates[place].is_idlest = true);
+        self.has_surveyed = true;
+        self.hand_spells_on(&status, interval);
+        self.candidates.sort_by_key(|it| it.summary.last_commit);
+
         let mark =
             if self.is_freeing { self.policy.evict_down_to } else { self.policy.evict_above };
         self.is_freeing = bytes_above(&status, mark) > 0;
@@ -183,101 +218,169 @@ impl Tier {
             if self.is_freeing { bytes_above(&status, self.policy.evict_down_to) } else { 0 };
         let under_way = self.jobs.values().filter(|it| it.step == Step::Evict).map(|it| it.bytes);
         self.excess_bytes = excess.saturating_sub(under_way.sum());
-
-        let due = self.candidates.iter().filter(|it| self.due_step(it) == Some(Step::Archive));
-        let overdue =
-            |it: &Candidate| it.age.saturating_sub(self.policy.rules[it.rule].archive_after);
-        let running = self.jobs.values().map(|it| it.began_at.elapsed());
-        let longest = due.clone().map(overdue).chain(running).max().unwrap_or_default();
-        self.metrics.overdue_seconds.store(longest.as_secs(), Relaxed);
-        self.metrics.due_bytes.store(due.map(|it| it.summary.bytes).sum(), Relaxed);
+        self.update_gauges();
         Ok(())
     }
 
-    /// An open run ages from the end of its last hold, so that a client that restarts finds it open.
-    async fn heed_holds(&mut self, status: &ClusterStatus, now: Instant) {
-        let KnownHolds { holds, is_complete } = self.client.holds(status, "").await;
-        let (earlier, mut held_runs) = (std::mem::take(&mut self.held_at), 0);
-        for Candidate { summary: RunSummary { run, stage, .. }, rule, age } in &mut self.candidates
-        {
-            let held_at = holds.protects(run).then_some(now).or(earlier.get(run).copied());
-            if let (RunStage::Open, Some(at)) = (*stage, held_at) {
-                held_runs += u64::from(at == now && *age >= self.policy.rules[*rule].archive_after);
-                *age = (now - at).min(*age);
-                self.held_at.insert(run.clone(), at);
+    /// Returns what counts of the time since the last survey.
+    fn note_service(
+        &mut self,
+        status: &ClusterStatus,
+        began_at: Instant,
+        now: Instant,
+    ) -> Interval {
+        let (survey_took, term) = (now - began_at, status.term);
+        // Nor is anything known of a time in which this process was paused, or got no answer.
+        let unbroken = self.service.filter(|it| {
+            it.term == term
+                && now - it.until <= self.policy.every + 2 * it.survey_took + MAX_LATENESS
+        });
+        let since = unbroken.map_or(now, |it| it.since);
+        self.service = is_full(status).map(|is_full| Service {
+            since,
+            until: now,
+            survey_took,
+            is_full,
+            term,
+        });
+        unbroken.zip(self.service).map_or(Interval::default(), |(last, this)| Interval {
+            length: now - last.until,
+            was_full: last.is_full || this.is_full,
+        })
+    }
+
+    /// Takes over the spells of an earlier `tier`, and leaves its own to the next. The candidates are still
+    /// in order of name.
+    fn hand_spells_on(&mut self, status: &ClusterStatus, interval: Interval) {
+        let Some(founding) = status.custody.founding.map(|it| it.to_string()) else { return };
+        for (number, keeper) in self.keepers.iter().enumerate() {
+            if let Some((ledger, read_at)) =
+                keeper.take_loaded().filter(|it| it.0.founding == founding)
+            {
+                let after = Interval { length: interval.length.min(read_at.elapsed()), ..interval };
+                for saved in &ledger.spells {
+                    if let Ok(at) =
+                        self.candidates.binary_search_by_key(&&saved.run, |it| &it.summary.run)
+                    {
+                        self.candidates[at].watch.inherit(saved, after);
+                    }
+                }
+            }
+            let own = self.candidates.iter().filter(|it| it.rule == number);
+            let spells = own.filter_map(|it| it.watch.saved(&it.summary)).take(MAX_SAVED_SPELLS);
+            // A shorter one ends with the next survey anyway.
+            if self.policy.rules[number].archive_after > self.policy.every {
+                keeper.save_soon(Ledger { founding: founding.clone(), spells: spells.collect() });
             }
         }
-        self.knows_holds = is_complete;
+    }
+
+    fn update_gauges(&self) {
+        let mut overdue =
+            self.jobs.values().map(|it| it.began_at.elapsed()).max().unwrap_or_default();
+        let (mut due_bytes, mut held_runs) = (0, 0);
+        for it in &self.candidates {
+            let (rule, step) = (&self.policy.rules[it.rule], self.due_step(it));
+            held_runs += u64::from(it.watch.is_held && it.age >= rule.archive_after);
+            due_bytes += if step == Some(Step::Archive) { it.summary.bytes } else { 0 };
+            overdue = overdue.max(match (step, it.summary.stage) {
+                (Some(Step::Archive), RunStage::Open) => {
+                    it.watch.spell.with_room.saturating_sub(rule.archive_after)
+                }
+                (Some(Step::Archive), _) => it.age.saturating_sub(rule.archive_after),
+                (Some(Step::Evict), _) => {
+                    it.age.saturating_sub(rule.evict_after.max(rule.archive_after))
+                }
+                _ => Duration::ZERO,
+            });
+        }
+        self.metrics.overdue_seconds.store(overdue.as_secs(), Relaxed);
+        self.metrics.due_bytes.store(due_bytes, Relaxed);
         self.metrics.held_runs.store(held_runs, Relaxed);
     }
 
-    fn due_step(&self, Candidate { summary, rule, age }: &Candidate) -> Option<Step> {
-        let rule = &self.policy.rules[*rule];
-        let [youngest, oldest] = [self.candidates.last(), self.candidates.first()]
-            .map(|it| it.map_or(*age, |it| it.age));
-        match summary.stage {
+    fn due_step(&self, it: &Candidate) -> Option<Step> {
+        let rule = &self.policy.rules[it.rule];
+        match it.summary.stage {
             RunStage::Open => {
                 let Service { since, until, is_full, .. } = self.service?;
-                let is_free = self.knows_holds && self.held_at.get(&summary.run) != Some(&until);
-                (is_free
-                    && has_ended(rule, *age, until - since, is_full.then_some(youngest..oldest)))
-                .then_some(Step::Archive)
+                // A full cluster must give up some run, although all its writers may be waiting for room.
+                let spell = it.watch.spell;
+                let quiet_for =
+                    if is_full && it.is_idlest { spell.in_service } else { spell.with_room };
+                let quiet_for = if planted(Flaw::TierTrustsCalendars) { it.age } else { quiet_for };
+                if it.watch.is_held || quiet_for < rule.archive_after {
+                    return (!it.findings.is_empty()
+                        && spell.in_service.is_zero()
+                        && until > since)
+                        .then_some(Step::Excuse);
+                }
+                let have_returned = until - since >= rule.archive_after / RETURN_SHARE;
+                (self.knows_holds && have_returned).then_some(Step::Archive)
             }
             RunStage::Sealed => Some(Step::Archive),
-            RunStage::Archived if *age >= rule.evict_after || self.excess_bytes > 0 => {
+            RunStage::Archived if it.age >= rule.evict_after || self.excess_bytes > 0 => {
                 Some(Step::Evict)
             }
+            RunStage::Archived if !it.is_placed || !it.findings.is_empty() => Some(Step::Complete),
             _ => None,
         }
     }
 
     fn start_steps(&mut self) {
-        let now = Instant::now();
+        let (now, mut open) = (Instant::now(), BTreeMap::<_, usize>::new());
+        self.jobs.values().for_each(|it| *open.entry((it.step, it.rule)).or_default() += 1);
         for candidate in &self.candidates {
             let (run, rule, bytes) =
                 (&candidate.summary.run, candidate.rule, candidate.summary.bytes);
-            let is_paused = self.failures.get(run).is_some_and(|it| now < it.retry_at);
-            if is_paused || self.jobs.contains_key(run) {
-                continue;
-            }
             let Some(step) = self.due_step(candidate) else {
                 self.failures.remove(run);
                 continue;
             };
-            let alike = self.jobs.values().filter(|it| (it.step, it.rule) == (step, rule));
-            if alike.count() >= MAX_STEPS_AT_ONCE {
+            let alike = open.entry((step, rule)).or_default();
+            let is_paused = || self.failures.get(run).is_some_and(|it| now < it.retry_at);
+            if *alike >= MAX_STEPS_AT_ONCE || is_paused() || self.jobs.contains_key(run) {
                 continue;
             }
+            *alike += 1;
             if step == Step::Evict {
                 self.excess_bytes = self.excess_bytes.saturating_sub(bytes);
             }
             self.jobs.insert(run.clone(), Job { step, rule, bytes, began_at: now });
             let (client, metrics) = (self.client.clone(), self.metrics.clone());
             let (seen, rule) = (candidate.summary.clone(), self.policy.rules[rule].clone());
+            let findings = candidate.findings.clone();
             self.running.spawn(async move {
-                let outcome = take_step(step, &client, &seen, &rule, &metrics).await;
+                let work =
+                    Work { client: &client, seen: &seen, rule: &rule, metrics: &metrics, findings };
+                let outcome = work.take(step).await;
                 (seen.run, outcome)
             });
         }
         self.metrics.failing_runs.store(self.failures.len() as u64, Relaxed);
     }
 
-    fn on_ended(&mut self, run: Run, outcome: Result<Archived, Error>) {
-        let Job { step, bytes, .. } = self.jobs.remove(&run).expect("each step has its job");
+    fn on_ended(&mut self, run: Run, outcome: Result<(), Error>) {
+        let Job { step, bytes, rule, .. } = self.jobs.remove(&run).expect("each step has its job");
+        let candidate = self.candidates.iter_mut().find(|it| it.summary.run == run);
         let stage = match (step, outcome) {
-            (Step::Archive, Ok(Archived { place, .. })) => {
-                tracing::info!(bytes, "{run} is archived at {place}");
+            (Step::Archive, Ok(())) => {
+                let places = self.policy.rules[rule].archive.join(" and ");
+                tracing::info!(bytes, "{run} is archived at {places}");
                 self.metrics.archived_runs.fetch_add(1, Relaxed);
                 RunStage::Archived
             }
-            (Step::Evict, Ok(_)) => {
+            (Step::Evict, Ok(())) => {
                 tracing::info!(bytes, "{run} is evicted");
                 self.metrics.evicted_runs.fetch_add(1, Relaxed);
                 self.metrics.evicted_bytes.fetch_add(bytes, Relaxed);
                 RunStage::Evicted
             }
-            // The next survey judges it afresh.
-            (_, Err(Error::InUse)) => return self.candidates.retain(|it| it.summary.run != run),
+            (Step::Complete, Ok(())) => RunStage::Archived,
+            (Step::Excuse, Ok(())) => RunStage::Open,
+            (_, Err(Error::InUse)) => {
+                return candidate.into_iter().for_each(|it| it.watch.on_refusal());
+            }
             (_, Err(error)) => {
                 tracing::error!(?step, "{run} stays in the cluster: {error}");
                 self.metrics.failures.fetch_add(1, Relaxed);
@@ -285,112 +388,14 @@ impl Tier {
                 let pause = self.failures.get(&run).map_or(every, |it| it.pause * 2);
                 let pause = pause.min(every * MAX_PAUSE_FACTOR);
                 self.failures.insert(run, Failure { pause, retry_at: Instant::now() + pause });
-                return;
+                return candidate.into_iter().for_each(|it| it.is_placed = false);
             }
         };
         self.failures.remove(&run);
-        if let Some(candidate) = self.candidates.iter_mut().find(|it| it.summary.run == run) {
-            candidate.summary.stage = stage;
-        }
-    }
-}
-
-/// A run also has no commits while the cluster is down or full, and its writers then hold frames for it.
-/// But a full cluster must give up some run, so of the ages of all its runs, the oldest goes.
-fn has_ended(
-    rule: &Rule,
-    age: Duration,
-    in_service_for: Duration,
-    if_full: Option<Range<Duration>>,
-) -> bool {
-    age >= rule.archive_after
-        && in_service_for >= rule.archive_after / RETURN_SHARE
-        && if_full.is_none_or(|all| age - all.start >= rule.archive_after || age == all.end)
-}
-
-fn members(status: &ClusterStatus) -> impl Iterator<Item = &ServerStatus> {
-    status.servers.iter().filter(|it| !it.member.draining)
-}
-
-fn space_of(server: &ServerStatus) -> Option<Space> {
-    server.space.filter(|_| server.up && !server.member.fenced)
-}
-
-/// `None` in an outage: the cluster takes no writes, and may only be short of servers.
-fn is_full(status: &ClusterStatus) -> Option<bool> {
-    let is_open = status.leader.is_some() && status.custody.history.awaited.is_empty();
-    let are_full = are_full(&Vec::from_iter(members(status).map(space_of)));
-    are_full.filter(|_| is_open).map(|it| it || status.log_is_full)
-}
-
-fn are_full(servers: &[Option<Space>]) -> Option<bool> {
-    let heard = servers.iter().flatten().count();
-    let full = servers.iter().flatten().filter(|it| it.is_full()).count();
-    if heard - full >= REPLICAS {
-        return Some(false);
-    }
-    (heard >= REPLICAS && servers.len() - full < REPLICAS).then_some(true)
-}
-
-/// How many bytes of chunks must go for the cluster to be no fuller than `share`. A server that is
-/// away may be an empty one, and counts so until the cluster gives it up.
-fn bytes_above(status: &ClusterStatus, share: f64) -> u64 {
-    let heard = Vec::from_iter(members(status).filter_map(space_of));
-    if heard.len() < REPLICAS {
-        return 0;
-    }
-    let empty = Space { free_bytes: heard[0].capacity_bytes, ..heard[0] };
-    let counted = members(status).filter(|it| !it.member.fenced);
-    excess(counted.map(|it| space_of(it).unwrap_or(empty)), share).max(status.log_is_full.into())
-}
-
-/// A write needs room on three servers, so two empty ones among full ones do not help.
-fn excess(servers: impl Iterator<Item = Space>, share: f64) -> u64 {
-    let above =
-        |it: Space| (it.capacity_bytes as f64 * (1.0 - share) - it.free_bytes as f64) as i64;
-    let mut above = Vec::from_iter(servers.map(above));
-    above.sort_unstable();
-    let of_all = above.iter().fold(0, |sum: i64, it| sum.saturating_add(*it)) / REPLICAS as i64;
-    of_all.max(above.get(REPLICAS - 1).copied().unwrap_or(0)).max(0) as u64
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_run_is_not_sealed_for_a_pause_that_the_cluster_has_forced() {
-        let policy = "[[rule]]\nruns = '*'\narchive = 'tape'\narchive_after_s = 100";
-        let rule = &Policy::parse(policy, "/".as_ref()).unwrap().rules[0];
-        let has_ended = |age, youngest, writable_for: Option<u64>| {
-            let seconds = Duration::from_secs;
-            let if_full = writable_for.is_none().then(|| seconds(youngest)..seconds(950));
-            has_ended(rule, seconds(age), seconds(writable_for.unwrap_or(10)), if_full)
-        };
-        assert!(has_ended(100, 100, Some(10)) && !has_ended(99, 0, Some(900)));
-        assert!(!has_ended(900, 900, Some(9)), "the cluster is only just back");
-        assert!(!has_ended(900, 890, None) && has_ended(900, 800, None), "it is full");
-        assert!(has_ended(950, 890, None), "it is full of runs that were open");
-    }
-
-    #[test]
-    fn servers_that_are_away_do_not_make_a_cluster_full() {
-        let space = |free_bytes| {
-            Some(Space { capacity_bytes: 1 << 40, free_bytes, filling_bytes_per_s: 0 })
-        };
-        let (free, full) = (space(1 << 40), space(0));
-        assert_eq!(are_full(&[free, free, None]), None);
-        assert_eq!(are_full(&[None; 7]), None);
-        assert_eq!(are_full(&[free, free, full, None]), None);
-        assert_eq!(are_full(&[free, free, free, None]), Some(false));
-        assert_eq!(are_full(&[free, full, full, None]), Some(true));
-    }
-
-    #[test]
-    fn a_cluster_is_too_full_as_a_whole_or_if_no_three_servers_have_room() {
-        let space = |free_bytes| Space { capacity_bytes: 1000, free_bytes, filling_bytes_per_s: 0 };
-        for (free, expected) in [([600; 4], 0), ([200; 4], 400), ([1000, 1000, 100, 0], 400)] {
-            assert_eq!(excess(free.into_iter().map(space), 0.5), expected);
+        if let Some(candidate) = candidate {
+            candidate.summary.stage = candidate.summary.stage.max(stage);
+            candidate.is_placed = stage != RunStage::Open;
+            candidate.findings.clear();
         }
     }
 }

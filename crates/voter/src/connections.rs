@@ -135,6 +135,15 @@ impl Connections {
         self.streams.contains_key(&stream)
     }
 
+    pub fn heard_at(&self, stream: StreamId) -> Option<Time> {
+        self.streams.get(&stream).map(|it| it.heard)
+    }
+
+    /// Whether its peer uses this voter, if it is open.
+    pub fn is_active(&self, stream: StreamId) -> Option<bool> {
+        self.streams.get(&stream).map(|it| it.active)
+    }
+
     pub fn expel(&mut self, stream: StreamId, net: &mut NetOut) {
         self.leave(stream);
         net.close(stream);

@@ -55,7 +55,9 @@ impl Grant {
     pub fn confine(&self, request: &mut Request) -> bool {
         match request {
             _ if self.prefixes.is_empty() => true,
-            Request::Locate(id) | Request::Suspect(id, _) => self.covers(id.as_str()),
+            Request::Locate(id) | Request::KnownEviction(id) | Request::Suspect(id, _) => {
+                self.covers(id.as_str())
+            }
             Request::Read(chunk)
             | Request::ReadCommitted(chunk)
             | Request::Receipt(chunk)
@@ -68,6 +70,7 @@ impl Grant {
             | Request::FollowWhenNew { prefix, .. }
             | Request::Quotas { prefix }
             | Request::Holds { prefix }
+            | Request::HeldRuns { prefix, .. }
             | Request::Damaged { prefix, .. }
             | Request::Doubts { prefix, .. }
             | Request::ListKnown { prefix, .. }

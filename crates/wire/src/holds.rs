@@ -1,19 +1,24 @@
 //! The runs that connected clients are using, which `tier` must not seal.
 //!
-//! A client tells its holds on each of its streams to the voters, and a voter forgets them with the
-//! stream. So nothing is stored, and a client that dies leaves nothing behind.
+//! A client tells its holds, in [pages](HoldPage), to the voter that it uses. That voter puts them into
+//! the log, and takes them out when the client has gone. The log [seals](crate::RunStep::SealIfUnused) a
+//! run for `tier` only if it has no hold for it.
+//!
+//! In version 1, a client tells all its holds to every voter, which forgets them with the stream.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Grant, MAX_ID_BYTES, Run};
+use crate::{CommitTime, Grant, MAX_ID_BYTES, Run, RunSummary};
 
-/// The most names that one client tells. At their greatest length they fill a part of one message.
+/// The most names that a client tells at once. At their greatest length they fill a part of one message.
 pub const MAX_TOLD_HOLDS: usize = 128;
+/// Of one client.
+pub const MAX_HOLD_PAGES: u16 = 1024;
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Holds {
     pub runs: BTreeSet<Run>,
     /// These stand for runs beyond a bound: any run that starts with one of them may be held.
@@ -28,6 +33,16 @@ impl Holds {
             || self.prefixes.iter().any(|it| is_within(it) || run.prefix().starts_with(it))
     }
 
+    pub fn count(&self) -> usize {
+        self.runs.len() + self.prefixes.len()
+    }
+
+    /// Leaves out what concerns no run that starts with `prefix`.
+    pub fn narrow(&mut self, prefix: &str) {
+        self.runs.retain(|it| it.prefix().starts_with(prefix));
+        self.prefixes.retain(|it| it.starts_with(prefix) || prefix.starts_with(it));
+    }
+
     pub fn add(&mut self, other: &Holds) {
         self.runs.extend(other.runs.iter().cloned());
         self.prefixes.extend(other.prefixes.iter().cloned());
@@ -35,7 +50,7 @@ impl Holds {
 
     /// Leaves at most `most` names, which protect all that these did.
     pub fn shorten(&mut self, most: usize) {
-        if self.runs.len() + self.prefixes.len() <= most {
+        if self.count() <= most {
             return;
         }
         let mut merged = std::mem::take(&mut self.prefixes);
@@ -48,18 +63,46 @@ impl Holds {
         }
     }
 
-    /// Leaves out what lies beyond a key's limits.
-    pub fn confine(&mut self, grant: &Grant) {
+    /// Leaves out what lies beyond a key's limits. That may make more names, and to shorten them again
+    /// would undo it.
+    fn confine(&mut self, grant: &Grant) {
         self.runs.retain(|it| grant.covers(it.prefix()));
         for wide in Vec::from_iter(self.prefixes.extract_if(.., |it| !grant.covers(it))) {
             self.prefixes.extend(grant.prefixes_within(&wide).iter().map(|it| it.prefix().into()));
         }
     }
 
-    /// Whether a client may tell this.
-    pub fn is_valid(&self) -> bool {
-        self.runs.len() + self.prefixes.len() <= MAX_TOLD_HOLDS
-            && self.prefixes.iter().all(|it| it.len() <= MAX_ID_BYTES)
+    /// Returns whether a client may tell this, and confines it to the limits of its key.
+    pub fn admit(&mut self, grant: Option<&Grant>) -> bool {
+        let is_valid = self.count() <= MAX_TOLD_HOLDS
+            && self.prefixes.iter().all(|it| it.len() <= MAX_ID_BYTES);
+        grant.into_iter().for_each(|grant| self.confine(grant));
+        is_valid
+    }
+}
+
+/// Some of a client's holds. A name stays in its page for as long as it is held.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HoldPage {
+    /// Drawn at random.
+    pub client: u64,
+    pub number: u16,
+    /// Rises whenever the page is told, to whichever voter.
+    pub serial: u64,
+    pub holds: Holds,
+}
+
+/// What shows that a run has been written to. No clock is read from it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Activity {
+    pub chunks: u64,
+    pub bytes: u64,
+    pub last_commit: Option<CommitTime>,
+}
+
+impl RunSummary {
+    pub fn activity(&self) -> Activity {
+        Activity { chunks: self.chunks, bytes: self.bytes, last_commit: self.last_commit }
     }
 }
 
@@ -106,7 +149,7 @@ mod tests {
     fn a_limited_key_holds_only_its_own_runs() {
         let (key, prefixes) = (KeyId::limited("mx", 1, true), vec![run("mx/p1")]);
         let mut holds = Holds { prefixes: [String::new()].into(), ..holds(&["saxs/a"]) };
-        holds.confine(&Grant { key, beamline: "mx".into(), prefixes, expires: None });
+        assert!(holds.admit(Some(&Grant { key, beamline: "mx".into(), prefixes, expires: None })));
         assert!(holds.protects(&run("mx/p1/scan")));
         assert!(!holds.protects(&run("mx/p2")) && !holds.protects(&run("saxs")));
     }

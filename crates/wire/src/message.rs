@@ -173,6 +173,8 @@ pub enum Message {
     Rekeying(crate::Rekeying),
     /// From a writer, to the voter that it uses.
     WriterReport(Box<crate::WriterReport>),
+    /// From a client, to the voter that it uses, in place of `Holds`. Since version 2.
+    HoldPage(Box<crate::HoldPage>),
 }
 
 /// How a voter sees the log.
@@ -375,7 +377,8 @@ pub enum Request {
     Holds {
         prefix: String,
     },
-    /// To each voter, from an admin: what a scrub has found. The voter keeps that in memory, for the status.
+    /// To a voter, from an admin: what a scrub has found, for the status. In version 1 it goes to each
+    /// voter, which keeps it in memory.
     NoteArchive {
         archive: crate::ArchiveAt,
         is_damaged: bool,
@@ -434,6 +437,14 @@ pub enum Request {
     Receipt(Chunk),
     /// To each voter: the last reports of the writers that use it, and that this key may know of.
     Writers,
+    /// To a voter, like `List`, from an admin: the log's holds under this prefix. Since version 2.
+    HeldRuns {
+        prefix: String,
+        after: Option<u64>,
+    },
+    /// To a voter, from a reader that has no majority: the archive of the evicted run around this ID, if
+    /// its own table has one. Since version 2.
+    KnownEviction(ChunkId),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -512,6 +523,13 @@ pub enum Reply {
     /// `None` if the voter's own table lacks the chunk.
     Receipt(Option<Box<Receipt>>),
     Writers(crate::ReportedWriters),
+    /// If there may be more, `next` is the `after` of the next request.
+    HeldRuns {
+        holds: crate::Holds,
+        next: Option<u64>,
+    },
+    /// The run may have been retired or moved since.
+    KnownEviction(Option<Box<Archived>>),
 }
 
 /// The cluster's health, as the leader sees it, or as one voter does when there is no leader.

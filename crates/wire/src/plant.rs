@@ -59,6 +59,8 @@ pub enum Flaw {
     OldMarksCount,
     /// `tier` takes every run for free of holds.
     TierIgnoresHolds,
+    /// `tier` takes a run for quiet by its own calendar and the leader's.
+    TierTrustsCalendars,
     /// A run is evicted although its archive has not been read.
     EvictionTrustsTheArchive,
     /// A group's worker acknowledges a delivery as soon as it has read it.

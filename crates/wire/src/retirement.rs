@@ -11,8 +11,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Archived, ChunkId, ClusterId, Comparison, Founding, Grant, KeyFingerprint, MAX_PLACE_BYTES,
-    Role, Run, RunStage, RunStep, Scope, ServerId, VoterCertificate,
+    Activity, Archived, ChunkId, ClusterId, Comparison, Founding, Grant, KeyFingerprint,
+    MAX_PLACE_BYTES, Role, Run, RunStage, RunStep, Scope, ServerId, VoterCertificate,
 };
 
 /// A certificate takes about 400 bytes, and a signature 64.
@@ -54,6 +54,16 @@ impl Retirable {
     pub fn comparison(&self) -> Option<Comparison> {
         match self {
             Retirable::Step(step) if let RunStep::EvictAsCompared(_, it) = **step => Some(it),
+            _ => None,
+        }
+    }
+
+    /// For a seal that counts only while its run is unused, how the run was seen.
+    pub fn if_unused(&self) -> Option<(&Run, Activity)> {
+        match self {
+            Retirable::Step(step) if let RunStep::SealIfUnused(run, seen) = &**step => {
+                Some((run, *seen))
+            }
             _ => None,
         }
     }

@@ -10,8 +10,10 @@ Only the voters tell a reader where a run's archive is. A frame's bytes are thos
 
 ## Fix
 
-Open. No fix has been tried.
+In part. A reader with no majority now asks each voter in reach for the archive in its own table, and reads that. It says `unavailable` where the index lacks the ID.
+
+It stays open for a side with no voter. Servers have the signed evictions, but only as a list on disk, with no index by run. It also stays open for frames, for which no fix has been tried.
 
 ## Test
 
-`scripts/repro/interfaces/minority-cannot-read-an-evicted-run` is expected to fail. Frames have no test.
+`scripts/repro/interfaces/minority-cannot-read-an-evicted-run` passes, and `minority-with-no-voter-cannot-read-an-evicted-run` beside it is expected to fail. Frames have no test.

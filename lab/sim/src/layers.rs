@@ -20,7 +20,7 @@ use rand::{Rng, SeedableRng};
 use self::judge::{Judge, Kind, RunPlan};
 pub use self::judge::{Layers, Wrong};
 use self::process::ClientProcess;
-use self::programs::Program;
+use self::programs::{Program, TierPlan};
 use crate::seeds::crash_of;
 use crate::world::World;
 use crate::{Costs, Crash, Hazards, transport_of};
@@ -34,6 +34,9 @@ const KINDS: [FaultKind; 4] =
 /// For each stage of the ending.
 const PATIENCE: Duration = Duration::from_secs(180);
 const WORKERS_PER_RUN: u16 = 2;
+const PLACES: [&str; 2] = ["archive", "vault"];
+/// Since 1970.
+const START_S: u64 = 1_800_000_000;
 const TIER: Host = Host::Conductor;
 const AUDITOR: Host = Host::Reader(0);
 
@@ -47,7 +50,15 @@ struct Stage {
     world: World,
     processes: Vec<ClientProcess>,
     judge: Rc<RefCell<Judge>>,
+    /// What each server's showed at the start.
+    calendars: Vec<Duration>,
     dice: SmallRng,
+}
+
+/// Half of the hosts have a wrong one.
+fn draw_calendar(dice: &mut SmallRng) -> Duration {
+    let error_s = *[0, 0, 0, 0, -86_400, -7200, 120, 7200].choose(dice).expect("there are some");
+    Duration::from_secs(START_S.saturating_add_signed(error_s))
 }
 
 fn play(seed: u64, folder: &Path) -> Layers {
@@ -68,11 +79,15 @@ fn play(seed: u64, folder: &Path) -> Layers {
     world.boot().expect("a cluster with no faults starts");
     world.origin = world.now;
 
-    let archive = folder.join("archive");
-    std::fs::create_dir(&archive).expect("the folder is ours");
-    let evicts_early = dice.random_bool(0.6);
-    let tier = Program::tier(&archive, dice.random_range(2..6), evicts_early);
-    let mut processes = vec![ClientProcess::new(TIER, tier)];
+    let tier = TierPlan {
+        places: &PLACES[..dice.random_range(1..=2)],
+        archive_after_s: dice.random_range(2..6),
+        evicts: dice.random_bool(0.6),
+        calendar: draw_calendar(&mut dice),
+    };
+    tier.places.iter().for_each(|it| std::fs::create_dir(folder.join(it)).expect("it is ours"));
+    let calendars = world.machines.iter().map(|_| draw_calendar(&mut dice)).collect();
+    let mut processes = vec![ClientProcess::new(TIER, Program::tier(folder, tier))];
     let mut readers = (1..).map(Host::Reader);
     for plan in &plans {
         processes.push(ClientProcess::new(plan.writer(), Program::Write(plan.clone())));
@@ -81,9 +96,9 @@ fn play(seed: u64, folder: &Path) -> Layers {
         processes.extend(programs.zip(&mut readers).map(|it| ClientProcess::new(it.1, it.0)));
     }
     let judge = Rc::new(RefCell::new(Judge::new(&plans)));
-    let mut stage = Stage { world, processes, judge, dice };
+    let mut stage = Stage { world, processes, judge, calendars, dice };
     stage.draw_faults();
-    stage.end(&plans, &archive, evicts_early);
+    stage.end(&plans, folder, tier);
     let mut layers = stage.judge.borrow().outcome();
     layers.fingerprint = mix(&[layers.fingerprint, stage.world.now.0, stage.world.rng.random()]);
     layers
@@ -93,6 +108,10 @@ impl Stage {
     fn tick(&mut self) {
         let now = self.world.now + TICK;
         self.judge.borrow_mut().now = self.world.elapsed();
+        for (number, calendar) in (0..).zip(&self.calendars) {
+            self.world
+                .show_calendar(number, *calendar + Duration::from_nanos(self.world.elapsed()));
+        }
         self.processes.iter_mut().for_each(|it| it.turn(&mut self.world, &self.judge));
         self.world.run_to(now);
     }
@@ -104,21 +123,51 @@ impl Stage {
             (0..pause.div_duration_f64(TICK) as u32).for_each(|_| self.tick());
             if faults.len() > self.dice.random_range(0..2) {
                 let ended = faults.swap_remove(self.dice.random_range(0..faults.len()));
-                self.world.carry_out(&Step { apply: false, ..ended });
+                self.end_fault(ended);
             } else {
                 let fault = self.draw_fault(&faults, number);
                 self.judge.borrow_mut().on_fault(&fault);
-                self.world.carry_out(&fault);
+                self.carry_out(&fault);
                 faults.push(fault);
             }
+            if self.dice.random_bool(0.1) {
+                let server = self.dice.random_range(0..self.calendars.len());
+                self.calendars[server] = draw_calendar(&mut self.dice);
+            }
         }
-        faults.into_iter().for_each(|it| self.world.carry_out(&Step { apply: false, ..it }));
+        faults.into_iter().for_each(|it| self.end_fault(it));
+    }
+
+    fn end_fault(&mut self, fault: Step) {
+        self.judge.borrow_mut().on_fault_ended(&fault);
+        self.carry_out(&Step { apply: false, ..fault });
+    }
+
+    /// A full spell is one of the whole cluster's chunks, and leaves the voters their room.
+    fn carry_out(&mut self, fault: &Step) {
+        if fault.kind != FaultKind::DiskFull {
+            return self.world.carry_out(fault);
+        }
+        let disks = self.world.machines.iter_mut().flat_map(|it| &mut it.chunks);
+        disks.for_each(|it| it.set_full(fault.apply));
     }
 
     /// It strikes servers, clients or both, of those that no other fault holds.
     fn draw_fault(&mut self, others: &[Step], number: usize) -> Step {
         let dice = &mut self.dice;
         let kind = *KINDS.choose(dice).expect("there are some");
+        if others.is_empty() && dice.random_bool(0.15) {
+            let (kind, targets) = (FaultKind::DiskFull, Vec::new());
+            return Step {
+                number,
+                apply: true,
+                kind,
+                targets,
+                for_ns: None,
+                factor: 1.0,
+                one_way: false,
+            };
+        }
         let is_free = |it: &Host| !others.iter().any(|other| other.targets.contains(it));
         let servers = (0..self.world.machines.len() as u16).map(Host::Server);
         let count = *[0, 0, 1, 1, 2, 6].choose(dice).expect("there are some");
@@ -131,25 +180,28 @@ impl Stage {
         Step { number, apply: true, kind, targets, for_ns: None, factor: 1.0, one_way }
     }
 
-    fn end(&mut self, plans: &[RunPlan], archive: &Path, evicts_early: bool) {
+    fn end(&mut self, plans: &[RunPlan], root: &Path, tier: TierPlan) {
         self.wait_for(Judge::unfinished_writer);
-        self.audit(plans, |_| RunStage::Archived);
-        let mut damaged = None;
-        if !evicts_early {
-            // No eviction is under way, so the next one must find this.
-            damaged = plans.iter().find(|plan| plan.kind == Kind::Files && damage(archive, plan));
-            self.processes[0] = ClientProcess::new(TIER, Program::tier(archive, 2, true));
+        self.audit(plans, RunStage::Archived);
+        let mut draw_place = || root.join(tier.places.choose(&mut self.dice).expect("it has some"));
+        let (damaged, lost) = (draw_place(), draw_place());
+        if !tier.evicts {
+            // No eviction is under way, so the next one must find this, and mend it.
+            plans.iter().find(|plan| plan.kind == Kind::Files && damage(&damaged, plan));
+            let tier = TierPlan { archive_after_s: 2, evicts: true, ..tier };
+            self.processes[0] = ClientProcess::new(TIER, Program::tier(root, tier));
         }
-        let is_damaged = |plan: &RunPlan| damaged.is_some_and(|it| it.number == plan.number);
         self.wait_for(Judge::unfinished_reader);
-        // By then `tier` has had its chance to evict that run too.
-        (0..1000).for_each(|_| self.tick());
-        self.audit(plans, |it| if is_damaged(it) { RunStage::Archived } else { RunStage::Evicted });
+        self.audit(plans, RunStage::Evicted);
+        if tier.places.len() > 1 {
+            std::fs::remove_dir_all(lost).expect("it is ours");
+            self.audit(plans, RunStage::Evicted);
+        }
     }
 
     /// A new client waits until each run has come so far, and then reads all of it.
-    fn audit(&mut self, plans: &[RunPlan], stage: impl Fn(&RunPlan) -> RunStage) {
-        let runs = plans.iter().map(|plan| (plan.clone(), stage(plan))).collect();
+    fn audit(&mut self, plans: &[RunPlan], stage: RunStage) {
+        let runs = plans.iter().map(|plan| (plan.clone(), stage)).collect();
         self.judge.borrow_mut().begin_audit();
         self.processes.push(ClientProcess::new(AUDITOR, Program::Audit(runs)));
         self.wait_for(Judge::unfinished_audit);

@@ -266,6 +266,21 @@ impl World {
         Ok(())
     }
 
+    pub fn show_calendar(&mut self, number: u16, since_1970: Duration) {
+        let (now, pid) = (self.now, self.machine(number).voter.as_ref().map(|it| it.0));
+        if let Some(process) = pid.and_then(|it| self.process_mut(it))
+            && let Program::Voter(voter) = &mut process.program
+        {
+            let input = voter::VoterInput::Calendar(since_1970);
+            chunkcast_wire::Core::on_input(
+                &mut voter.core,
+                process.clock.read(now),
+                input,
+                &mut voter.out,
+            );
+        }
+    }
+
     pub fn end_processes(&mut self, number: u16) {
         self.end_voter(number);
         let machine = self.machine(number);

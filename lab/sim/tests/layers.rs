@@ -47,6 +47,11 @@ fn a_tier_that_ignores_holds_seals_a_run_in_use() {
 }
 
 #[test]
+fn a_tier_that_trusts_calendars_seals_a_run_that_is_being_written() {
+    assert_is_caught(Flaw::TierTrustsCalendars, |it| matches!(it, Wrong::SealedWhileHeld(_)));
+}
+
+#[test]
 fn an_eviction_that_trusts_the_archive_loses_a_file() {
     assert_is_caught(Flaw::EvictionTrustsTheArchive, |it| matches!(it, Wrong::Unreadable(_)));
 }

@@ -53,7 +53,10 @@ pub fn summary(status: &ClusterStatus, probed: &Probed) -> String {
     let network =
         String::from_iter(probed.network_faults.iter().map(|it| format!("Network  {it}\n")));
     let archives = String::from_iter(status.damaged_archives.iter().map(|it| {
-        format!("Archive  the one of {} at {} is damaged or unreadable\n", it.run, it.place)
+        format!(
+            "Archive  the one of {} at {} is missing, damaged or unreadable\n",
+            it.run, it.place
+        )
     }));
     let releases = releases(probed);
     let (caveat, slow) = (probed.pace.caveat(), probed.pace.lines());

@@ -163,6 +163,10 @@ impl Bucket {
         Ok(is_refused(written).unwrap_or(false))
     }
 
+    pub async fn remove(&self, key: &str) -> Result<()> {
+        self.store.delete(&self.path(key)?).await
+    }
+
     pub fn create(&self, key: &str, size: u64, replace: bool) -> io::Result<Upload> {
         let store = if replace { &self.replacing } else { &self.store };
         let part_bytes = MIN_PART_BYTES.max(size.div_ceil(MAX_PARTS)) as usize;

@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 
 use bytes::Bytes;
 use chunkcast_sys::mount_table;
@@ -20,6 +20,7 @@ use super::{Presence, Site, Source, medium};
 use crate::layout::OWN_FOLDER;
 
 const FSTAB: &str = "/etc/fstab";
+const MOUNT_INFO: &str = "/proc/self/mountinfo";
 const DRAFT_PREFIX: &str = "draft-";
 const MAX_UNSYNCED_FOLDERS: usize = 4096;
 /// So that no one sync of a large file takes long enough to look like a hang.
@@ -35,12 +36,20 @@ pub struct Folder {
     unsynced: Mutex<BTreeSet<PathBuf>>,
     /// Its file system has neither hard links nor a rename that spares its target.
     always_replaces: AtomicBool,
+    /// A mount point, and the identity that it must keep.
+    mount: OnceLock<(PathBuf, Option<(u64, u64)>)>,
 }
 
 impl Folder {
     pub fn new(root: PathBuf) -> Folder {
         let (threads, always_replaces) = (Threads::of(&root), AtomicBool::new(false));
-        Folder { root, threads, unsynced: Mutex::default(), always_replaces }
+        Folder {
+            root,
+            threads,
+            unsynced: Mutex::default(),
+            always_replaces,
+            mount: OnceLock::new(),
+        }
     }
 
     pub async fn run<T: Send + 'static>(
@@ -140,19 +149,19 @@ impl Folder {
     pub fn site(&self, own: &str) -> Site {
         let (root, folder) = (self.resolved_root(), self.resolved_folder_around(own));
         let entries = |path: &Path| fs::read_dir(path).into_iter().flatten().flatten();
-        let is_folder = |entry: fs::DirEntry| entry.file_type().is_ok_and(|it| it.is_dir());
+        let mount =
+            crate::Simulation::call_time().map_or_else(|| mount_around(&folder), |_| "/".into());
         let nearest = folder.ancestors().find(|it| it.exists());
         Site {
-            is_bare: nearest.is_some_and(|it| it != root && !entries(it).any(is_folder)),
             // An archiver makes `own` before any file, so that is looked for last.
             is_borrowed: !folder.starts_with(&root)
                 && entries(&folder).next().is_some()
                 && !self.root.join(own).exists(),
             missing_mount: missing_mount(&folder, FSTAB.as_ref()),
             is_on_system_disk: nearest.is_some_and(is_on_system_disk),
-            identity: folder.metadata().ok().map(|it| (it.dev(), it.ino())),
-            mount: crate::Simulation::call_time()
-                .map_or_else(|| mount_around(&folder), |_| "/".into()),
+            identity: identity_of(&folder),
+            mount_identity: identity_of(&mount),
+            mount,
             folder,
             root,
         }
@@ -178,13 +187,28 @@ impl Folder {
             || may_both_be_hidden(&self.resolved_root(), other)?)
     }
 
+    pub fn stay_on(&self, site: &Site) {
+        self.mount.get_or_init(|| (site.mount.clone(), site.mount_identity));
+    }
+
+    fn check_mount(&self) -> io::Result<()> {
+        match self.mount.get().filter(|(point, identity)| identity_of(point) != *identity) {
+            Some((point, _)) => {
+                Err(io::Error::other(format!("{} is no longer mounted", point.display())))
+            }
+            None => Ok(()),
+        }
+    }
+
     pub fn prepare(&self) -> io::Result<()> {
+        self.check_mount()?;
         fs::create_dir_all(self.root.parent().unwrap_or(&self.root))?;
         DirBuilder::new().recursive(true).mode(PRIVATE_FOLDER).create(self.root.join(OWN_FOLDER))
     }
 
     /// What is new is as open as the mark. That is missing if the file system has gone meanwhile.
     fn mode(&self) -> io::Result<u32> {
+        self.check_mount()?;
         let mark = self.root.join(OWN_FOLDER);
         let lost = |error| io::Error::other(format!("{}: {error}", mark.display()));
         Ok(mark.metadata().map_err(lost)?.mode() & 0o777 | PRIVATE_FOLDER)
@@ -233,6 +257,10 @@ impl Folder {
         Ok(!self.always_replaces.load(Relaxed))
     }
 
+    pub fn remove(&self, key: &str) -> io::Result<()> {
+        fs::remove_file(self.root.join(key))
+    }
+
     pub fn remove_drafts(&self, drafts: &str) -> io::Result<()> {
         for entry in fs::read_dir(self.root.join(drafts))?.flatten() {
             if entry.file_name().to_string_lossy().starts_with(DRAFT_PREFIX)
@@ -265,14 +293,30 @@ fn may_both_be_hidden(root: &Path, other: &Path) -> io::Result<bool> {
         || is_bare && nearest.metadata()?.dev() == around_both.metadata()?.dev())
 }
 
+fn identity_of(folder: &Path) -> Option<(u64, u64)> {
+    folder.metadata().ok().map(|it| (it.dev(), it.ino()))
+}
+
 fn is_on_system_disk(folder: &Path) -> bool {
     let device = |path: &Path| path.metadata().ok().map(|it| it.dev());
     device(folder) == device("/".as_ref())
+        || file_system_of(folder).is_some_and(|it| Some(it) == file_system_of("/".as_ref()))
         || rustix::fs::statfs(folder).is_ok_and(|it| IN_MEMORY.contains(&(it.f_type as u32)))
 }
 
+/// The kernel's number for the file system, which unlike `st_dev` is one for all subvolumes of btrfs.
+fn file_system_of(folder: &Path) -> Option<PathBuf> {
+    let around = mount_table::rows(MOUNT_INFO.as_ref()).into_iter().filter_map(|row| {
+        let [_, _, device, _, point, ..] = &row[..] else { return None };
+        folder.starts_with(point).then(|| (point.clone(), device.clone()))
+    });
+    around.max_by_key(|(point, _)| point.components().count()).map(|(_, device)| device)
+}
+
 fn is_mounted(folder: &Path) -> io::Result<bool> {
-    Ok(folder.metadata()?.dev() != folder.join("..").metadata()?.dev())
+    let [inner, outer] = [folder.into(), folder.join("..")].map(|it| mount_table::resolve(&it));
+    let is_subvolume = file_system_of(&inner).is_some() && mount_around(&inner) != inner;
+    Ok(inner.metadata()?.dev() != outer.metadata()?.dev() && !is_subvolume)
 }
 
 /// A mount point around `path` that `fstab` lists, and on which nothing is mounted.

@@ -10,7 +10,12 @@ use rustix::io::{Errno, pread, retry_on_intr};
 /// Of a direct read's memory, offset and length. It suits any size of sector or page.
 const ALIGNMENT: usize = 64 << 10;
 /// A slow file system shows after each piece of a read that it does not hang.
-const PIECE_BYTES: usize = 1 << 20;
+const PIECE_BYTES: usize = 128 << 10;
+
+/// The last two are what ext4 and XFS say of a wrong checksum, and of a damaged structure.
+pub fn is_bad_data(error: &io::Error) -> bool {
+    matches!(Errno::from_io_error(error), Some(Errno::IO | Errno::BADMSG | Errno::UCLEAN))
+}
 
 pub fn sync(file: &File) -> io::Result<()> {
     let is_read_only =

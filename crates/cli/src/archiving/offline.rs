@@ -1,5 +1,6 @@
 //! `archived`: reading an archive with no cluster.
 
+use std::collections::BTreeSet;
 use std::io::{self, Write};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -7,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use chunkcast_archive::Error::{self as ArchiveError, Damaged, Missing};
-use chunkcast_archive::{Archive, Entry, Place, Source, Store, is_plain};
+use chunkcast_archive::{Archive, Entry, PageRef, Place, Source, Store, is_plain};
 use chunkcast_client::{ChunkId, Error, Run};
 use chunkcast_files::{Part, is_internal, list_of_manifest};
 use chunkcast_wire::Digest;
@@ -54,13 +55,17 @@ impl Command {
     pub fn run(self, json: bool) -> Result<()> {
         match self {
             Command::Verify(which) => verify(&which.open()?.archive, json),
-            Command::Ls(which) => which.open()?.for_each_file(|_, entry| match json {
-                true => output::json(&json!({ "id": entry.chunk.id })),
-                false => output::line(&entry.chunk.id),
-            }),
+            Command::Ls(which) => {
+                let mut reader = which.open()?;
+                reader.for_each_file(|_, entry| match json {
+                    true => output::json(&json!({ "id": entry.chunk.id })),
+                    false => output::line(&entry.chunk.id),
+                })?;
+                reader.check_pages()
+            }
             Command::Get { which, id } => {
                 let mut reader = which.open()?;
-                let entry = reader.find(&id)?.ok_or(Error::NotFound)?;
+                let entry = reader.find(&id)?.pop().ok_or(Error::NotFound)?;
                 // A pipe cannot take back the first parts of a file whose last is damaged.
                 reader.copy_file(&entry, &mut io::sink())?;
                 reader.copy_file(&entry, &mut io::stdout().lock())
@@ -95,9 +100,7 @@ fn unpack(which: Which, folder: PathBuf) -> Result<()> {
                 has_links = true;
                 return Ok(());
             }
-            let is_folder = reader
-                .first_from(&format!("{id}/"))?
-                .is_some_and(|it| it.chunk.id.as_str().starts_with(&format!("{id}/")));
+            let is_folder = reader.is_folder(id)?;
             let why = match is_folder || !is_plain(name) {
                 true => "cannot be a file's name".to_owned(),
                 false => match reader.unpack_file(entry, Path::new(name), &output) {
@@ -119,6 +122,7 @@ fn unpack(which: Which, folder: PathBuf) -> Result<()> {
         }
     }
     output.sync()?;
+    reader.check_pages()?;
     match (damaged, left_out) {
         (0, 0) => Ok(()),
         (0, _) => {
@@ -131,7 +135,8 @@ fn unpack(which: Which, folder: PathBuf) -> Result<()> {
 impl Which {
     fn open(self) -> Result<Reader> {
         let store = Store::open(Place::from_user(&self.dest)?, self.timeout)?;
-        Ok(Reader { archive: run_tasks(Archive::latest(store, &self.run))?, page: Vec::new() })
+        let archive = run_tasks(Archive::latest(store, &self.run))?;
+        Ok(Reader { archive, page: Vec::new(), bad_pages: BTreeSet::new() })
     }
 }
 
@@ -139,6 +144,8 @@ struct Reader {
     archive: Archive,
     /// The page of the index that was searched last.
     page: Vec<Entry>,
+    /// The pages that a walk has passed over, by their last IDs.
+    bad_pages: BTreeSet<ChunkId>,
 }
 
 impl Reader {
@@ -147,11 +154,52 @@ impl Reader {
         mut visit: impl FnMut(&mut Reader, &Entry) -> Result<()>,
     ) -> Result<()> {
         for page in self.archive.manifest.pages.clone() {
-            let entries = run_tasks(self.archive.page(&page, Source::Any))?;
+            let entries = match run_tasks(self.archive.page(&page, Source::Any)).map_err(Into::into)
+            {
+                Err(error) if self.is_damage(&error) => {
+                    let last = page.last_id;
+                    if self.bad_pages.insert(last.clone()) {
+                        output::note(format_args!(
+                            "The index up to {last:?} cannot be read: {error:#}"
+                        ));
+                    }
+                    continue;
+                }
+                entries => entries?,
+            };
             let mut files = entries.iter().filter(|it| !is_internal(&it.chunk.id));
             files.try_for_each(|entry| visit(self, entry))?;
         }
         Ok(())
+    }
+
+    fn check_pages(&self) -> Result<()> {
+        let pages = output::count(self.bad_pages.len(), "page");
+        match self.bad_pages.is_empty() {
+            true => Ok(()),
+            false => Err(Error::Unavailable).context(format!("the files of {pages} are left out")),
+        }
+    }
+
+    /// Whether a page that can be read has an ID beneath this one.
+    fn is_folder(&mut self, id: &ChunkId) -> Result<bool> {
+        let folder = format!("{id}/");
+        for page in self.archive.pages_from(&folder).to_vec() {
+            let page_of = (!self.bad_pages.contains(&page.last_id)).then(|| self.turn_to(&page));
+            match page_of {
+                Some(Ok(())) => {
+                    let at = self.page.partition_point(|it| *it.chunk.id.as_str() < *folder);
+                    return Ok(self
+                        .page
+                        .get(at)
+                        .is_some_and(|it| it.chunk.id.as_str().starts_with(&folder)));
+                }
+                Some(Err(error)) if !self.is_damage(&error) => return Err(error),
+                _ if page.last_id.as_str().starts_with(&folder) => {}
+                _ => break,
+            }
+        }
+        Ok(false)
     }
 
     fn unpack_file(&mut self, file: &Entry, name: &Path, output: &OutputFolder) -> Result<()> {
@@ -173,14 +221,13 @@ impl Reader {
     }
 
     /// Of one file, so that the others may still be read. A place that hangs, or that no longer gives
-    /// the index either, would fail slowly for each of them.
+    /// the manifest either, would fail slowly for each of them.
     fn is_damage(&self, error: &anyhow::Error) -> bool {
-        let can_be_read = |page| run_tasks(self.archive.page(page, Source::Any)).is_ok();
         match error.downcast_ref() {
             Some(Missing(_) | Damaged(_)) => true,
-            Some(ArchiveError::Store { timed_out: false, .. }) => {
-                self.archive.manifest.pages.first().is_some_and(can_be_read)
-            }
+            Some(
+                ArchiveError::Unreadable { .. } | ArchiveError::Store { timed_out: false, .. },
+            ) => run_tasks(self.archive.is_in_reach()),
             _ => error.downcast_ref() == Some(&Error::Unavailable),
         }
     }
@@ -192,16 +239,20 @@ impl Reader {
         inode(path).is_some_and(|it| inode(&root.join(id.as_str())) == Some(it))
     }
 
-    fn first_from(&mut self, id: &str) -> Result<Option<&Entry>> {
-        let Some(page) = self.archive.pages_from(id).first() else { return Ok(None) };
+    fn turn_to(&mut self, page: &PageRef) -> Result<()> {
         if self.page.last().is_none_or(|it| it.chunk.id != page.last_id) {
             self.page = run_tasks(self.archive.page(page, Source::Any))?;
         }
-        Ok(self.page.get(self.page.partition_point(|it| it.chunk.id.as_str() < id)))
+        Ok(())
     }
 
-    fn find(&mut self, id: &ChunkId) -> Result<Option<Entry>> {
-        Ok(self.first_from(id.as_str())?.filter(|it| it.chunk.id == *id).cloned())
+    /// A part of several files has an entry for each.
+    fn find(&mut self, id: &ChunkId) -> Result<Vec<Entry>> {
+        let Some(page) = self.archive.pages_from(id.as_str()).first().cloned() else {
+            return Ok(Vec::new());
+        };
+        self.turn_to(&page)?;
+        Ok(Entry::all_of(&self.page, id).to_vec())
     }
 
     fn copy_file(&mut self, file: &Entry, out: &mut impl Write) -> Result<()> {
@@ -211,9 +262,9 @@ impl Reader {
         };
         let lost = || anyhow::Error::new(Error::Unavailable).context(format!("{id} lacks a part"));
         let mut read = |digest| {
-            let entry = self.find(&chunkcast_files::internal_id(id, digest)?)?;
-            let entry = entry.filter(|it| it.chunk.digest == digest).ok_or_else(lost)?;
-            anyhow::Ok(run_tasks(self.archive.read(&entry))?)
+            let entries = self.find(&chunkcast_files::internal_id(id, digest)?)?;
+            entries.first().filter(|it| it.chunk.digest == digest).ok_or_else(lost)?;
+            anyhow::Ok(run_tasks(self.archive.read_any(&entries))?)
         };
         for part in Part::decode_list(&read(list)?).ok_or_else(lost)? {
             out.write_all(&read(part.digest)?)?;

@@ -23,7 +23,7 @@ pub fn ask_if_wide(client: &Client, run: &Run) -> Result<()> {
         return Ok(());
     }
     let inner = block_on(first_inner_runs(client, run))?;
-    let holds = block_on(client.holds(&block_on(client.status())?, run.prefix())).holds;
+    let holds = block_on(client.holds(&block_on(client.status())?, run.prefix()))?.holds;
     if inner.is_empty() && !holds.protects(run) {
         return Ok(());
     }

@@ -186,7 +186,7 @@ impl ClientCore {
             retry_line: RetryLine::default(),
             fullness: Fullness::default(),
             retired_runs: RetiredRuns::default(),
-            holds: OwnHolds::default(),
+            holds: OwnHolds::new(seed),
             reporter: Reporter::new(seed),
             asked_of_voter: BTreeMap::new(),
             rng: SmallRng::seed_from_u64(seed),
@@ -261,7 +261,7 @@ impl ClientCore {
     }
 
     fn on_reply(&mut self, now: Time, token: u64, reply: Reply) {
-        if !matches!(reply, Reply::Unconfirmed(_) | Reply::Receipt(_)) {
+        if !matches!(reply, Reply::Unconfirmed(_) | Reply::Receipt(_) | Reply::KnownEviction(_)) {
             self.asked_of_voter.remove(&token);
         }
         let may_have_a_rival = self.attachment.status().may_have_a_rival();
@@ -710,7 +710,7 @@ impl Core for ClientCore {
         if !was_waiting && self.awaits_voter(now) {
             attachment = self.attachment.poll(now, true, &mut out.net);
         }
-        let holding = self.holds.poll(now, self.attachment.answering_streams(), &mut out.net);
+        let holding = self.holds.poll(now, &self.attachment, &mut out.net);
         attachment = attachment.min(holding).min(self.report_if_due(now, &mut out.net));
         let looking = self.fallback.poll(now, self.attachment.directory(), &mut out.net);
         let sending = self.sender.poll(now, &mut out.net);

@@ -18,7 +18,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use chunkcast_links::{Failure, Fetched};
 use chunkcast_wire::{
     Archived, Chunk, ChunkId, Message, Placement, REPLICAS, Record, Refusal, Reply, Request,
-    ServerId, Slice, StreamId, Time, Wait, timeouts,
+    ServerId, Slice, StreamId, Time, Version, Wait, timeouts,
 };
 
 use self::receipt::ReceiptSearch;
@@ -49,6 +49,8 @@ pub struct Read {
     fallback: Fallback,
     /// The streams on which voters were asked what their own tables say.
     tables_asked: Vec<StreamId>,
+    /// And those on which they were asked for an archive.
+    archives_asked: Vec<StreamId>,
     /// Why the last attempt failed, if it did.
     refusal: Option<Refusal>,
     /// When the last fetch ended, if that was because a holder was busy.
@@ -84,6 +86,8 @@ enum State {
     Retired,
     Doubtful,
     Evicted(Box<Archived>),
+    /// By the word of one voter.
+    KnownAsEvicted(Box<Archived>),
     Fetching(Lead),
     Fetched(Unverified),
     /// The fetcher has dropped it, since it had waited too long to meet its deadline.
@@ -117,6 +121,7 @@ impl Read {
             located: None,
             fallback: Fallback::NotNeeded,
             tables_asked: Vec::new(),
+            archives_asked: Vec::new(),
             refusal: None,
             holder_busy_at: None,
             has_failed_fetch: false,
@@ -160,6 +165,10 @@ impl Read {
             (_, Reply::Receipt(receipt)) => self.receipt.on_reply(receipt),
             (_, Reply::Retired) => self.state = State::Retired,
             (_, Reply::Evicted(archived)) => self.state = State::Evicted(archived),
+            (State::Locating | State::Fetching(_), Reply::KnownEviction(Some(archived))) => {
+                self.state = State::KnownAsEvicted(archived)
+            }
+            (_, Reply::KnownEviction(_)) => {}
             (_, Reply::Unconfirmed(records)) => {
                 records.into_iter().for_each(|record| self.on_unconfirmed(record));
             }
@@ -248,6 +257,9 @@ impl Read {
             State::Doubtful => Ending::Now(Err(Error::Waiting(Wait::Doubt))),
             State::Retired => Ending::Now(Err(Error::Retired)),
             State::Evicted(it) => Ending::Now(Ok(Answer::Reply(Reply::Evicted(it)))),
+            State::KnownAsEvicted(it) => {
+                Ending::Now(Ok(Answer::Reply(Reply::KnownEviction(Some(it)))))
+            }
             State::Confirmed(None) => Ending::Now(Err(Error::NotFound)),
             State::Confirmed(Some(record)) if self.wanted.is_none() => {
                 Ending::Now(Ok(Answer::Located(match context.attachment.status().shut {
@@ -387,13 +399,31 @@ impl Read {
     fn ask_every_voters_table(&mut self, turn: &Turn, context: &mut Context<'_>) {
         let attachment = context.attachment;
         for stream in attachment.answering_streams() {
-            if self.ask_table(stream, turn, context)
+            if self.ask_table(stream, turn, context) | self.ask_for_archive(stream, turn, context)
                 && let Fallback::AskingServers { since, .. } = &mut self.fallback
             {
                 // The search must not end before this voter has had time to answer.
                 *since = turn.now;
             }
         }
+    }
+
+    /// Returns whether it has asked now.
+    fn ask_for_archive(
+        &mut self,
+        stream: StreamId,
+        turn: &Turn,
+        context: &mut Context<'_>,
+    ) -> bool {
+        let is_due = !self.needs_majority
+            && context.net.version >= Version::SECOND
+            && !self.archives_asked.contains(&stream);
+        if is_due {
+            self.archives_asked.push(stream);
+            let request = Request::KnownEviction(self.id.clone());
+            context.net.send(stream, Message::Request { number: turn.token, request });
+        }
+        is_due
     }
 
     /// Returns false if it has been asked already.

@@ -3,16 +3,18 @@
 use chunkcast_wire::Version;
 use serde::{Deserialize, Serialize};
 
-use super::StateMachine;
+use super::{RunNotes, StateMachine};
 
 /// It keeps its default until version 2 is active, since only then is it saved.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(crate) struct Version2 {}
+pub(crate) struct Version2 {
+    pub(super) run_notes: RunNotes,
+}
 
 impl Version2 {
     pub(super) fn for_successor(self) -> Version2 {
-        let Version2 {} = self;
-        Version2 {}
+        let Version2 { run_notes } = self;
+        Version2 { run_notes }
     }
 }
 

@@ -40,7 +40,11 @@ impl Versions {
 impl Command {
     /// The version that must be active before the command may enter the log.
     pub fn since(&self) -> Version {
-        Version::FIRST
+        match self {
+            Command::RunNote(_) => Version::SECOND,
+            Command::Retire(it) if it.target.if_unused().is_some() => Version::SECOND,
+            _ => Version::FIRST,
+        }
     }
 
     /// Whether a voter of this build could go on after the command, in a log that runs the `active` version.

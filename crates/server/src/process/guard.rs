@@ -216,13 +216,8 @@ impl<C: Guarded> Guard<C> {
                 }
                 return false;
             }
-            Message::Holds(holds) if holds.is_valid() => {
-                if let Some(grant) = &peer.grant {
-                    holds.confine(grant);
-                    holds.shorten(chunkcast_wire::MAX_TOLD_HOLDS);
-                }
-                return true;
-            }
+            Message::Holds(holds) => return holds.admit(peer.grant.as_deref()),
+            Message::HoldPage(page) => return page.holds.admit(peer.grant.as_deref()),
             // A successor announces itself, and may not know that its admin is dismissed.
             Message::Map(_) if matches!(peer.role, Role::Server(_)) && peer.pass.is_none() => {
                 self.peers.entry(stream).and_modify(|it| it.pass = Some(Pass::Idle));

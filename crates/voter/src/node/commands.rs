@@ -105,7 +105,10 @@ impl VoterCore {
                     Ration::Drop
                 }
             }
-            Command::FollowerGroup { .. }
+            // Its run may be the one that frees the disks.
+            Command::RunNote(note) if note.releases() && needs_servers => Ration::Propose,
+            Command::RunNote(_)
+            | Command::FollowerGroup { .. }
             | Command::Quota(..)
             | Command::Withdraw(_)
             | Command::Readmit { .. }

@@ -1,6 +1,6 @@
 //! What arrives on streams, and who may say what.
 
-use chunkcast_placement::Command;
+use chunkcast_placement::{Command, RunNote};
 use chunkcast_wire::plant::{Flaw, planted};
 use chunkcast_wire::{
     Chunk, Crowd, GroupRequest, Message, NetOut, Receipt, Refusal, Reply, Request, Requester, Role,
@@ -111,6 +111,7 @@ impl VoterCore {
                 self.connections.arrive(now, stream, peer, key, net)
             }
             StreamEvent::Closed { .. } => {
+                self.release_holds(now, stream);
                 if let Some(server) = self.connections.leave(stream) {
                     self.report_sessions(now, vec![(server, None)], net);
                 }
@@ -155,8 +156,13 @@ impl VoterCore {
                 net.gather(stream, crowd);
                 self.connections.attach(stream, map_version, founding, net);
             }
-            (Message::Holds(holds), Role::Writer | Role::Admin) if holds.is_valid() => {
-                self.run_notes.on_holds(stream, holds)
+            (Message::Holds(holds), Role::Writer | Role::Admin) => {
+                let note = self.run_notes.holds.on_holds(now, from, holds);
+                return self.pass_on_hold(note);
+            }
+            (Message::HoldPage(page), Role::Writer | Role::Admin) => {
+                let note = self.run_notes.holds.on_page(now, from, *page);
+                return self.pass_on_hold(note);
             }
             (Message::WriterReport(report), Role::Writer | Role::Admin) if report.is_valid() => {
                 self.writer_reports.on_report(now, from, *report)
@@ -201,10 +207,17 @@ impl VoterCore {
                 }
                 match (&request, role) {
                     (Request::Holds { prefix }, Role::Admin) => {
-                        asker.reply(Reply::Holds(self.run_notes.heard_holds(now, prefix)), net)
+                        let log = self.applier.state_machine.run_notes();
+                        asker.reply(
+                            Reply::Holds(self.run_notes.holds.heard_holds(now, log, prefix)),
+                            net,
+                        )
                     }
-                    (Request::NoteArchive { archive, is_damaged }, Role::Admin) => {
-                        self.run_notes.note_archive(archive.clone(), *is_damaged);
+                    (&Request::NoteArchive { ref archive, is_damaged }, Role::Admin)
+                        if !self.applier.state_machine.runs_version_2() =>
+                    {
+                        let archive = archive.clone();
+                        self.run_notes.findings.apply(RunNote::Archive { archive, is_damaged });
                         asker.reply(Reply::Done, net)
                     }
                     _ => self.on_request(now, asker, role, request, net),
@@ -318,7 +331,12 @@ impl VoterCore {
                 Refusal::Denied
             }
             Request::Catalogue { .. } if role != Role::Admin => Refusal::Denied,
-            Request::Holds { .. } | Request::NoteArchive { .. } => Refusal::Denied,
+            Request::HeldRuns { .. } | Request::NoteArchive { .. } if role == Role::Admin => {
+                return self.queries.await_majority(asker, request);
+            }
+            Request::Holds { .. } | Request::HeldRuns { .. } | Request::NoteArchive { .. } => {
+                Refusal::Denied
+            }
             Request::Decide { ref decision, .. }
                 if !self.config.verifier.verify_decision(decision) =>
             {
@@ -383,6 +401,10 @@ impl VoterCore {
             Request::Lookup(_) if !self.can_serve() || self.replica.is_recovering() => {
                 return asker.reply(Reply::Unconfirmed(Vec::new()), net);
             }
+            Request::KnownEviction(_) if !self.can_serve() || self.replica.is_recovering() => {
+                return asker.reply(Reply::KnownEviction(None), net);
+            }
+            Request::KnownEviction(_) => return self.queries.skip_majority(asker, request),
             Request::Receipt(_) if !self.can_serve() || self.replica.is_recovering() => {
                 return asker.reply(Reply::Receipt(None), net);
             }

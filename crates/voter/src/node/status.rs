@@ -141,7 +141,7 @@ impl VoterCore {
             batches: counters.batches,
             leaders: counters.leaders,
             healing: self.healing().filter(|_| in_touch).unwrap_or(unknown),
-            damaged_archives: self.run_notes.damaged_archives(),
+            damaged_archives: self.damaged_archives(),
             custody,
         })
     }

@@ -58,6 +58,9 @@ pub(crate) fn entries_needed(state_machine: &StateMachine, request: &Request) ->
             return 0;
         }
         Request::Recovery(_) | Request::Readmit { .. } => return 0,
+        Request::HeldRuns { .. } | Request::NoteArchive { .. } | Request::KnownEviction(_) => {
+            return 0;
+        }
         Request::Versions | Request::Activate(_) => {
             return state_machine.entries_needed_for_version();
         }

@@ -245,6 +245,12 @@ fn look_up(
             *cost += uses.len();
             Reply::Quotas(uses)
         }
+        Request::KnownEviction(id) => {
+            Reply::KnownEviction(match records.is_freed(id.as_str())? {
+                true => records.archive_around(id.as_str())?.map(Box::new),
+                false => None,
+            })
+        }
         Request::Lookup(_) => {
             let mut found = Vec::new();
             for id in ids_of(request) {

@@ -47,6 +47,7 @@ impl Trial {
             run: run.clone(),
             place,
             mount: None,
+            other_places: Vec::new(),
             manifest,
             chunks: 600,
             bytes: 3000,

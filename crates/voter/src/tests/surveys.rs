@@ -57,8 +57,16 @@ fn chunks_that_are_evicted_meanwhile_do_not_hold_up_healing() {
     let mut cluster = after_a_death(1000, 5);
     let (run, place) = (Run::new("run").unwrap(), "/archive".into());
     let (manifest, chunks, bytes) = (Digest::of(b""), 2000, 16_000);
-    let archived =
-        Archived { run: run.clone(), place, mount: None, manifest, chunks, bytes, serial: 1 };
+    let archived = Archived {
+        run: run.clone(),
+        place,
+        mount: None,
+        other_places: Vec::new(),
+        manifest,
+        chunks,
+        bytes,
+        serial: 1,
+    };
     for step in [RunStep::Seal(run), RunStep::Archive(archived.clone()), RunStep::Evict(archived)] {
         let order = SimulatedAdmin.retire(CLUSTER, Retirable::Step(Box::new(step)));
         assert_eq!(cluster.ask(0, Request::Retire(order)), Reply::Done);

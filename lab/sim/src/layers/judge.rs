@@ -1,6 +1,6 @@
 //! What each run is to hold, what its clients were told, and the rules between the two.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use bytes::Bytes;
@@ -10,8 +10,8 @@ use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, RngCore, SeedableRng};
 
-use super::TIER;
-
+/// A little less than is promised, since a client speaks only now and then.
+const SILENCE_OF_A_HOLDER_S: f64 = 29.0;
 const SIZES: [usize; 5] = [1, 100, 1500, 9000, 70_000];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -27,6 +27,8 @@ pub struct RunPlan {
     pub kind: Kind,
     pub items: u64,
     pub modules: u16,
+    /// If not, its writer keeps it open only by writing.
+    pub is_held: bool,
     salt: u64,
 }
 
@@ -39,7 +41,8 @@ impl RunPlan {
                 (Kind::Series { block_frames }, dice.random_range(16..60), dice.random_range(1..=2))
             }
         };
-        RunPlan { number, kind, items, modules, salt: dice.random() }
+        let is_held = kind != Kind::Files || dice.random_bool(0.6);
+        RunPlan { number, kind, items, modules, is_held, salt: dice.random() }
     }
 
     pub fn writer(&self) -> Host {
@@ -81,6 +84,7 @@ pub enum Wrong {
     Repeated(String),
     /// A follower or a group has passed over an acknowledged item.
     Missed(String),
+    /// Or while its writer was writing, and nothing hindered that.
     SealedWhileHeld(String),
     /// A call has given an error that no fault explains.
     Refused(String),
@@ -118,8 +122,10 @@ struct Books {
     modules: u16,
     acknowledged: BTreeSet<(u64, u16)>,
     is_written: bool,
-    /// A fault has come between its writer and the voters that `tier` asks.
+    /// Its writer has died, been cut off, or been paused for long.
     may_lose_hold: bool,
+    /// There has been some fault since its last acknowledgement.
+    was_hindered: bool,
     /// By the follower's present process.
     followed: BTreeSet<u64>,
     dealt_as_new: BTreeSet<u64>,
@@ -136,6 +142,8 @@ impl Books {
 pub struct Judge {
     pub now: Nanos,
     books: Vec<Books>,
+    /// When those began that have not ended, by number.
+    faults: BTreeMap<usize, Nanos>,
     /// What the audit is waiting for.
     audit: Option<Wrong>,
     outcome: Layers,
@@ -144,7 +152,13 @@ pub struct Judge {
 impl Judge {
     pub fn new(plans: &[RunPlan]) -> Judge {
         let books = plans.iter().map(|it| Books { modules: it.modules, ..Books::default() });
-        Judge { now: 0, books: books.collect(), audit: None, outcome: Layers::default() }
+        Judge {
+            now: 0,
+            books: books.collect(),
+            faults: BTreeMap::new(),
+            audit: None,
+            outcome: Layers::default(),
+        }
     }
 
     pub fn outcome(&self) -> Layers {
@@ -168,9 +182,19 @@ impl Judge {
 
     pub fn on_fault(&mut self, fault: &Step) {
         self.outcome.faults += 1;
-        let cuts_tier = fault.kind == FaultKind::Partition && fault.targets.contains(&TIER);
+        self.faults.insert(fault.number, self.now);
         for (number, books) in (0..).zip(&mut self.books) {
-            books.may_lose_hold |= cuts_tier || fault.targets.contains(&Host::Writer(number));
+            let is_struck = fault.targets.contains(&Host::Writer(number));
+            books.may_lose_hold |= is_struck && fault.kind != FaultKind::Pause;
+            books.was_hindered = true;
+        }
+    }
+
+    pub fn on_fault_ended(&mut self, fault: &Step) {
+        let lasted = self.now - self.faults.remove(&fault.number).expect("it has begun");
+        for (number, books) in (0..).zip(&mut self.books) {
+            let is_struck = fault.targets.contains(&Host::Writer(number));
+            books.may_lose_hold |= is_struck && seconds(lasted) > SILENCE_OF_A_HOLDER_S;
         }
     }
 
@@ -181,6 +205,7 @@ impl Judge {
     pub fn on_acknowledged(&mut self, plan: &RunPlan, item: u64, module: u16) {
         self.note(plan, item);
         self.of(plan).acknowledged.insert((item, module));
+        self.of(plan).was_hindered = !self.faults.is_empty();
     }
 
     pub fn is_written(&mut self, plan: &RunPlan) -> bool {
@@ -193,8 +218,9 @@ impl Judge {
 
     pub fn on_sealed(&mut self, plan: &RunPlan) {
         self.outcome.cut_short += 1;
-        if !self.of(plan).may_lose_hold {
-            let why = format!("{} was sealed while its writer held it", plan.run());
+        let books = self.of(plan);
+        if !(if plan.is_held { books.may_lose_hold } else { books.was_hindered }) {
+            let why = format!("{} was sealed while its writer used it", plan.run());
             self.breach(Wrong::SealedWhileHeld(why));
         }
     }

@@ -3,7 +3,7 @@
 use std::cell::RefCell;
 use std::path::Path;
 use std::sync::{Arc, mpsc};
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use bytes::Bytes;
 use chunkcast_client::{Client, Cursor, Error as ClusterError, RunStage};
@@ -15,7 +15,7 @@ use chunkcast_wire::ChunkId;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use tokio::runtime::Handle;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::TICK;
 use super::judge::{Judge, Kind, RunPlan, Wrong};
@@ -23,29 +23,43 @@ use super::judge::{Judge, Kind, RunPlan, Wrong};
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 /// The longest is longer than `tier` lets an idle run stay open.
 const WRITERS_PAUSES_MS: [u64; 6] = [0, 0, 30, 400, 2000, 9000];
+/// Those of a writer that holds nothing are all shorter.
+const STEADY_PAUSES_MS: [u64; 2] = [400, 900];
 const WORKERS_PAUSES_MS: [u64; 4] = [0, 0, 200, 1500];
+
+#[derive(Clone, Copy)]
+pub struct TierPlan {
+    pub places: &'static [&'static str],
+    pub archive_after_s: u32,
+    pub evicts: bool,
+    pub calendar: Duration,
+}
 
 #[derive(Clone)]
 pub enum Program {
     Write(RunPlan),
     Follow(RunPlan),
     Work(RunPlan),
-    Tier(Policy),
+    /// With its host's calendar at the start of the trial, since 1970.
+    Tier(Policy, Duration),
     /// Reads each run once it has come to its stage.
     Audit(Vec<(RunPlan, RunStage)>),
 }
 
 impl Program {
-    pub fn tier(archive: &Path, archive_after_s: u32, evicts: bool) -> Program {
+    /// `root` stands for `/`.
+    pub fn tier(root: &Path, plan: TierPlan) -> Program {
+        let TierPlan { places, archive_after_s, evicts, calendar } = plan;
         let eviction = format!("evict_after_s = {}", archive_after_s + 1);
+        let places = Vec::from_iter(places.iter().map(|it| format!("/{it}")));
         let policy = format!(
-            "every_s = 1\n[[rule]]\nruns = '*'\narchive = '/archive'\nsystem_disk = true\n\
+            "every_s = 1\n[[rule]]\nruns = '*'\narchive = {places:?}\nsystem_disk = true\n\
              scrub_every_s = 0\narchive_after_s = {archive_after_s}\n{}",
             if evicts { &eviction } else { "" }
         );
-        let path = archive.with_file_name("policy.toml");
+        let path = root.join("policy.toml");
         std::fs::write(&path, policy).expect("the folder is ours");
-        Program::Tier(Policy::load(&path).expect("the policy is valid"))
+        Program::Tier(Policy::load(&path).expect("the policy is valid"), calendar)
     }
 
     pub async fn run(&self, client: Client, judge: &RefCell<Judge>) {
@@ -55,8 +69,11 @@ impl Program {
             Program::Write(plan) => ("a writer", user(plan).write().await),
             Program::Follow(plan) => ("a follower", user(plan).follow().await),
             Program::Work(plan) => ("a worker", user(plan).work().await),
-            Program::Tier(policy) => {
+            Program::Tier(policy, calendar) => {
+                let (at_start, began) =
+                    (*calendar + Duration::from_nanos(judge.borrow().now), Instant::now());
                 let tier = Tier::new(client.clone(), policy.clone(), Arc::default());
+                let tier = tier.with_calendar(move || UNIX_EPOCH + at_start + began.elapsed());
                 ("tier", Err(tier.run().await.into()))
             }
             Program::Audit(runs) => {
@@ -123,18 +140,21 @@ impl User<'_> {
     }
 
     async fn write_files(&self) -> Result<(), Error> {
-        let _hold = self.client.hold(self.plan.run());
+        let _hold = self.plan.is_held.then(|| self.client.hold(self.plan.run()));
         for (item, _) in self.unwritten() {
             let (id, bytes) = (self.plan.file_id(item), self.plan.bytes(item, 0));
             match item % 3 {
-                2 => retry(async || self.put_in_parts(&id, &bytes).await).await?,
+                2 if self.plan.is_held => {
+                    retry(async || self.put_in_parts(&id, &bytes).await).await?
+                }
                 _ => {
                     retry(async || self.files.put(id.clone(), bytes.clone()).await.map(drop))
                         .await?
                 }
             }
             self.judge.borrow_mut().on_acknowledged(self.plan, item, 0);
-            self.pause(&WRITERS_PAUSES_MS).await;
+            self.pause(if self.plan.is_held { &WRITERS_PAUSES_MS } else { &STEADY_PAUSES_MS })
+                .await;
         }
         Ok(())
     }
@@ -250,7 +270,7 @@ impl User<'_> {
         }
         let waits = |wrong| self.judge.borrow_mut().on_audit_waiting(Some(wrong));
         waits(Wrong::Stuck(format!("tier has not brought {run} to the stage {stage:?}")));
-        let has_come = |now: RunStage| now == stage || now == RunStage::Evicted;
+        let has_come = |now: RunStage| now >= stage;
         while !self.client.run_state(run.clone()).await.is_ok_and(|it| has_come(it.summary.stage)) {
             sleep(RETRY_PAUSE).await;
         }

@@ -18,6 +18,7 @@ fn evict(marks: &[Founding], log: Founding) -> (Vec<Chunk>, u64) {
         run,
         place,
         mount: None,
+        other_places: Vec::new(),
         manifest: Digest([7; 32]),
         chunks: 1,
         bytes: 0,

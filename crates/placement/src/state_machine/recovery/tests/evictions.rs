@@ -18,6 +18,7 @@ fn eviction(log: &Log) -> Command {
         run,
         place,
         mount: None,
+        other_places: Vec::new(),
         manifest: Digest([7; 32]),
         chunks: 9,
         bytes: 9,

@@ -2,8 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use chunkcast_wire::{Holds, Version};
+
 use super::*;
-use crate::Notice;
+use crate::{LoggedPage, Notice, RunNote};
 
 fn order(target: Retirable) -> Command {
     Command::Retire(SimulatedAdmin.retire(ClusterId(1), target))
@@ -19,6 +21,7 @@ fn archived(run: &Run, chunks: usize, serial: u32) -> Archived {
         run,
         place,
         mount: None,
+        other_places: Vec::new(),
         manifest: Digest([7; 32]),
         chunks,
         bytes: 9 * chunks,
@@ -149,4 +152,35 @@ fn a_sealed_run_refuses_new_ids_but_takes_retries_and_rebuilt_copies() {
     assert!(matches!(retry, Some(Outcome::Holder { .. })), "its archive lacked a chunk");
     apply(Command::Fence { server: ServerId(1), session: 1 });
     assert!(matches!(apply(claim_all(3, 1, &old)), Some(Outcome::Holder { whole: true, .. })));
+}
+
+#[test]
+fn a_seal_for_an_unused_run_is_void_if_a_hold_or_a_commit_comes_before_it() {
+    let run = Run::new("a").unwrap();
+    let [old, new] = ["a/old", "a/new"].map(|id| [id.parse().unwrap()]);
+    let holds = Holds { runs: [Run::new("a/within").unwrap()].into(), ..Holds::default() };
+    let hold =
+        Command::RunNote(RunNote::Hold(7, LoggedPage { serial: 2, voter: ServerId(0), holds }));
+    let release = |serial| Command::RunNote(RunNote::Release { page: 7, serial });
+    for (between, stage) in [
+        (vec![], RunStage::Sealed),
+        (vec![hold.clone()], RunStage::Open),
+        (vec![hold.clone(), release(1)], RunStage::Open),
+        (vec![hold, release(2)], RunStage::Sealed),
+        (Vec::from_iter((0..3).map(|server| claim_all(server, 1, &new))), RunStage::Open),
+    ] {
+        let mut voter = Voter::new();
+        voter.state_machine.versions.raise_to(Version::SECOND);
+        let mut log =
+            Vec::from_iter((0..3).map(register).chain((0..3).map(|it| claim_all(it, 0, &old))));
+        voter.catch_up(&log);
+        let seen = voter.records.run_summary(run.clone()).unwrap().activity();
+        log.extend(between.into_iter().chain([step(RunStep::SealIfUnused(run.clone(), seen))]));
+        voter.catch_up(&log);
+        assert_eq!(voter.records.run_summary(run.clone()).unwrap().stage, stage);
+        if stage == RunStage::Sealed {
+            let kept = voter.records.catalogue_entry(0).unwrap().fact.order().cloned();
+            assert_eq!(kept.map(Command::Retire), Some(step(RunStep::Seal(run.clone()))));
+        }
+    }
 }
