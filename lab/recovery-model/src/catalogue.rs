@@ -10,6 +10,12 @@ pub enum What {
     Recovered(Option<Disks>),
     Join(u8),
     StrikeOff(u8),
+    /// The disk is drained, and has no vote.
+    Relieve(u8),
+    /// The run's seal counts no longer.
+    Uncount(usize),
+    /// Before a decision: missing disks keep no old mark of the run waiting.
+    GiveUpRivals(usize),
     Seal(usize, usize),
     Evict(usize, [u8; PER_RUN]),
     Retire(usize),
@@ -22,7 +28,8 @@ impl What {
     pub fn run(self) -> Option<usize> {
         match self {
             Seal(r, _) | Evict(r, _) | Retire(r) | Decide(r, ..) => Some(r),
-            Recovered(_) | Join(_) | StrikeOff(_) => None,
+            Uncount(r) | GiveUpRivals(r) => Some(r),
+            Recovered(_) | Join(_) | StrikeOff(_) | Relieve(_) => None,
         }
     }
 }
@@ -37,11 +44,16 @@ pub struct Entry {
 /// What a catalogue says of one run.
 #[derive(Clone, Copy, Default)]
 pub struct Run {
-    /// Older marks prove nothing.
-    pub since: Epoch,
-    /// The count of a run that is sealed or closed.
-    pub count: Option<usize>,
+    /// The ID of an older mark may have been given other bytes.
+    pub freed_in: Epoch,
+    /// The seal's count, and the log that made it.
+    pub count: Option<(usize, Epoch)>,
     pub is_sealed: bool,
+    pub is_closed: bool,
+    /// The newest log has given up the rivals of old marks.
+    pub has_no_rivals: bool,
+    /// A decision that is younger than the seal has given up what its count lacks.
+    pub may_be_short: bool,
     pub archive: Option<[u8; PER_RUN]>,
     pub is_retired: bool,
     /// The newest log has decided it.
@@ -53,19 +65,25 @@ impl World {
         let mut run = Run::default();
         for it in catalogue.iter().filter(|it| it.what.run().is_none_or(|own| own == r)) {
             match it.what {
-                Recovered(_) => run.is_decided = false,
+                Recovered(_) => (run.is_decided, run.has_no_rivals) = (false, false),
                 Seal(_, count) => {
-                    (run.count, run.is_sealed) = (Some(count), true);
-                    run.since = if self.omits(Omit::SealsDateMarks) { run.since } else { it.epoch };
+                    (run.count, run.is_sealed) = (Some((count, it.epoch)), true);
+                    run.may_be_short = false;
+                }
+                Uncount(_) => run.count = None,
+                GiveUpRivals(_) => {
+                    run.has_no_rivals = true;
+                    if !self.omits(Omit::RivalsAreGivenUpFirmly) {
+                        run.freed_in = it.epoch;
+                    }
                 }
                 Evict(_, archive) => run.archive = Some(archive),
                 Retire(_) => run.is_retired = true,
-                Decide(_, kept, reopen) => {
-                    run.since = if self.omits(Omit::DecisionsDateMarks) { 0 } else { it.epoch };
-                    run.count = (!reopen).then(|| kept.iter().filter(|it| **it).count());
-                    run.is_decided = true;
+                Decide(_, _, reopen) => {
+                    (run.freed_in, run.is_closed) = (it.epoch, !reopen);
+                    (run.is_decided, run.may_be_short) = (true, true);
                 }
-                Join(_) | StrikeOff(_) => {}
+                Join(_) | StrikeOff(_) | Relieve(_) => {}
             }
         }
         run
@@ -92,6 +110,7 @@ impl World {
                     listed |= bit(disk);
                 }
                 StrikeOff(disk) => listed &= !bit(disk),
+                Relieve(disk) => electors &= !bit(disk),
                 Recovered(Some(left)) => electors = left,
                 _ => {}
             }
@@ -170,7 +189,17 @@ impl World {
         }
     }
 
-    /// Strikes off a replaced disk, once nothing is short, withheld or in doubt.
+    /// A drained server loses its vote while it runs, and keeps its copies for now.
+    pub fn drain(&mut self, l: usize, x: &mut Random) {
+        let electors = Vec::from_iter(each(self.disks(&self.logs[l].catalogue).1));
+        if electors.len() > 3 {
+            let disk = electors[x.below(electors.len())];
+            say!(self, "log {l} ends the vote of disk {disk}");
+            self.append(l, Relieve(disk));
+        }
+    }
+
+    /// Strikes off a replaced or drained disk, once nothing is short, withheld or in doubt.
     pub fn strike_off(&mut self, l: usize, x: &mut Random) {
         let log = &self.logs[l];
         let (listed, electors) = self.disks(&log.catalogue);

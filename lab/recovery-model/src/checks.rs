@@ -1,10 +1,10 @@
 //! What users have been told, and whether every log still agrees with it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use crate::catalogue::{Entry, What::*};
 use crate::service::Answer;
-use crate::world::{Disks, Epoch, IDS, PER_RUN, RUNS, Stored, World, bit, ids, say};
+use crate::world::{Disks, Epoch, IDS, PER_RUN, RUNS, Server, Stored, World, bit, ids, say};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Breach {
@@ -13,7 +13,7 @@ pub enum Breach {
     OrderUndone,
     /// A log acknowledges a write in a run after a later log has.
     TwoWriters,
-    /// A chunk is `unavailable` although a copy was reported whose mark is not too old.
+    /// An ID has no bytes although a marked copy was reported, and nothing is left to wait for.
     Unreadable,
     /// Any of those, where wipes and restores have left no mark, order or lost position on any disk.
     Traceless,
@@ -41,11 +41,17 @@ pub struct Told {
     last_writer: [Epoch; RUNS],
     decided_by: [Epoch; RUNS],
     newest_open: Epoch,
+    /// A log has taken the run for new. Its marks may then pass for those of later bytes on a missing disk.
+    has_looked_new: [bool; RUNS],
+    /// When each ID was first stored with each content.
+    pub first_stored: BTreeMap<(usize, u8), u32>,
     /// The limit that has overtaken each run, for its chunks and for its orders.
     limits: [[Option<Breach>; 2]; RUNS],
     /// The chunks and entries of which a wipe or a restore has left nothing on any server.
     erased_chunks: Vec<(usize, u8)>,
     erased_entries: Vec<u32>,
+    /// The IDs that each of these entries gives up once it is firm.
+    giving_up: BTreeMap<u32, Vec<usize>>,
     pub breaches: BTreeSet<Breach>,
     pub successors: u64,
     pub writes_in_new_runs: u64,
@@ -61,7 +67,15 @@ impl Told {
                 ids(r).filter(|id| !kept[id % PER_RUN]).for_each(|id| self.contents[id] = None);
                 self.decided_by[r] = self.decided_by[r].max(entry.epoch);
             }
+            for id in self.giving_up.remove(&entry.uid).into_iter().flatten() {
+                self.contents[id] = None;
+                self.decided_by[id / PER_RUN] = self.decided_by[id / PER_RUN].max(entry.epoch);
+            }
         }
+    }
+
+    pub fn on_giving_up(&mut self, uid: u32, ids: Vec<usize>) {
+        self.giving_up.insert(uid, ids);
     }
 }
 
@@ -101,13 +115,19 @@ impl World {
         let lacks = |id: usize| {
             self.told.contents[id].is_some_and(|it| self.answer(l, id) != Answer::Bytes(it))
         };
-        let mut kept =
-            self.servers.iter().filter(|it| (log.lost | self.told.lost) & bit(it.disk) == 0);
+        let lost = log.lost | self.told.lost;
+        let is_struck_off = |disk| log.catalogue.iter().any(|it| it.what == StrikeOff(disk));
+        let is_kept = |it: &&Server| {
+            lost & (bit(it.disk) | it.former_disks) == 0 && !is_struck_off(it.disk)
+        };
+        let mut kept = self.servers.iter().filter(is_kept);
+        let mut copies = self.servers.iter().flat_map(|it| &it.copies);
+        let is_noticed = has_two_writers || ids(r).any(lacks);
         let is_wholly_lost = (log.lost | self.told.lost) != 0
             && !log.found[r]
             && !log.catalogue.iter().any(|it| it.what.run() == Some(r) && it.epoch < log.epoch)
             && !kept.any(|it| it.copies.iter().any(is_earlier))
-            && (has_two_writers || ids(r).any(lacks));
+            && (is_noticed || copies.any(|it| is_earlier(it) && it.mark.is_some()));
         let is_forced = log.catalogue.iter().any(|it| matches!(it.what, Recovered(Some(_))));
         let is_lost = |it: &&Entry| is_forced && !log.catalogue.contains(it);
         for entry in self.told.orders.iter().filter(is_lost) {
@@ -121,7 +141,8 @@ impl World {
                 _ => {}
             }
         }
-        if is_wholly_lost {
+        self.told.has_looked_new[r] |= is_wholly_lost;
+        if is_wholly_lost && is_noticed {
             self.told.limits[r][0].get_or_insert(Breach::WhollyLost);
         }
     }
@@ -154,6 +175,10 @@ impl World {
         if self.is_of_a_lost_majority(l) && kind != Breach::StaleLog {
             self.told.limits[r] = [Some(Breach::LostMajority); 2];
         }
+        let lacks_a_disk = self.logs[l].lost & !self.logs[l].reported != 0;
+        if kind == Breach::TwoContents && self.told.has_looked_new[r] && lacks_a_disk {
+            self.told.limits[r][0].get_or_insert(Breach::WhollyLost);
+        }
         let limit = self.told.limits[r][usize::from(kind == Breach::OrderUndone)];
         let kind = limit.filter(|_| kind != Breach::StaleLog).unwrap_or(kind);
         if self.told.breaches.insert(kind) {
@@ -168,21 +193,23 @@ impl World {
             .any(|it| matches!(it.what, Recovered(Some(_))) && !self.logs[l].catalogue.contains(it))
     }
 
-    fn has_reported_copy(&self, l: usize, id: usize, bytes: u8) -> bool {
+    fn has_reported_copy(&self, l: usize, id: usize) -> bool {
         let log = &self.logs[l];
-        let since = self.run(&log.catalogue, id / PER_RUN).since;
         // A silent server that is ahead made its report before it had the copy.
         (0..self.servers.len())
             .filter(|&s| log.reported & bit(self.servers[s].disk) != 0 && !self.is_ahead(s, l))
-            .filter(|&s| !self.servers[s].went_back)
+            .filter(|&s| !self.servers[s].went_back && !log.old_marks.keeps(self.servers[s].disk))
             .flat_map(|s| &self.servers[s].copies)
-            .any(|it| (it.id, it.bytes) == (id, bytes) && it.mark.is_some_and(|it| it >= since))
+            .any(|it| it.id == id && it.mark.is_some())
     }
 
     fn undone_order(&self, l: usize, id: usize, answer: Answer) -> Option<Entry> {
         let (r, is_read) = (id / PER_RUN, matches!(answer, Answer::Bytes(_)));
         let is_decision = |it: &&Entry| matches!(it.what, Decide(of, ..) if of == r);
         let last_decision = self.logs[l].catalogue.iter().rfind(is_decision);
+        let is_younger_than = |order: &Entry| {
+            matches!(answer, Answer::Bytes(it) if self.told.first_stored[&(id, it)] >= order.uid)
+        };
         let is_undone = |it: &&Entry| match it.what {
             Retire(of) if of == r => answer != Answer::Retired,
             _ if answer == Answer::Retired => false,
@@ -190,11 +217,11 @@ impl World {
                 0 => is_read,
                 bytes => answer != Answer::Bytes(bytes),
             },
-            Seal(of, count) if of == r => self.takes(l, id) || self.count(l, r) > count,
-            Decide(of, kept, false)
+            Seal(of, _) if of == r => self.takes(l, id) || is_younger_than(it),
+            Decide(of, _, false)
                 if of == r && last_decision.is_none_or(|last| last.uid <= it.uid) =>
             {
-                self.takes(l, id) || !kept[id % PER_RUN] && is_read
+                self.takes(l, id) || is_younger_than(it)
             }
             _ => false,
         };
@@ -217,18 +244,18 @@ impl World {
                     _ if is_replaced => continue,
                     (Answer::NotFound, Some(_)) => Some(Breach::NotFound),
                     (Answer::Bytes(one), Some(other)) if one != other => Some(Breach::TwoContents),
-                    (Answer::Unavailable, Some(bytes)) if self.has_reported_copy(l, id, bytes) => {
+                    (Answer::Unavailable | Answer::NotFound, _)
+                        if self.has_reported_copy(l, id)
+                            && self.run(&self.logs[l].catalogue, r).archive.is_none() =>
+                    {
                         Some(Breach::Unreadable)
                     }
                     _ => None,
                 };
-                if let Some((breach, bytes)) = breach.zip(told) {
-                    self.breach(
-                        breach,
-                        l,
-                        r,
-                        breach == Breach::Unreadable || self.has_trace(id, bytes),
-                    );
+                if let Some(breach) = breach {
+                    let has_trace =
+                        breach == Breach::Unreadable || told.is_none_or(|it| self.has_trace(id, it));
+                    self.breach(breach, l, r, has_trace);
                 }
                 if let Some(order) = self.undone_order(l, id, answer).filter(|_| !is_replaced) {
                     let has_trace = !self.told.erased_entries.contains(&order.uid);

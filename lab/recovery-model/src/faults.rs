@@ -1,11 +1,12 @@
 //! What goes wrong: wipes, stops, cuts, power cuts and backups that are put back.
 
 use crate::random::Random;
-use crate::world::{Server, VOTERS, World, say};
+use crate::world::{Server, VOTERS, World, bit, each, say};
 
 /// [`Disks`](crate::world::Disks) has room for these, and for those that one step adds.
 const MAX_DISKS: usize = 110;
 const MAX_GROWN_SERVERS: usize = 12;
+const MAX_STAGED_RECOVERIES: u8 = 12;
 
 impl World {
     /// A few servers at random, or just those that know the most.
@@ -38,6 +39,47 @@ impl World {
                 self.lose_folder(s);
             }
             self.note_erasures();
+        }
+    }
+
+    /// Something else fills some disks, and leaves the others.
+    pub fn fill_disks(&mut self, x: &mut Random) {
+        let servers = self.victims(x.below(self.servers.len() + 1), x);
+        say!(self, "the disks of servers {servers:?} are full");
+        (0..self.servers.len()).for_each(|s| self.servers[s].is_full = servers.contains(&s));
+    }
+
+    /// The copies stay and their marks go. The disk counts as lost, and joins again as another.
+    pub fn rebuild_index(&mut self, x: &mut Random) {
+        if self.owners.len() < MAX_DISKS {
+            let s = x.below(self.servers.len());
+            say!(self, "server {s} rebuilds its index");
+            let mut copies = std::mem::take(&mut self.servers[s].copies);
+            copies.iter_mut().for_each(|it| it.mark = None);
+            let Server { side, disk, former_disks, .. } = self.servers[s];
+            let former_disks = former_disks | bit(disk);
+            self.servers[s] = Server { copies, former_disks, ..self.empty_server(s, side) };
+            self.note_erasures();
+        }
+    }
+
+    /// The log is lost while all holders of a chunk are off, and work goes on after the recovery. Single
+    /// steps seldom do that several times over.
+    pub fn lose_holders(&mut self, l: usize, x: &mut Random) {
+        (0..x.below(12)).for_each(|_| self.rebuild(l, x));
+        let held = Vec::from_iter(self.logs[l].records.iter().flatten().map(|it| it.1));
+        let off = x.some(held, 1).pop().filter(|_| self.recoveries < MAX_STAGED_RECOVERIES);
+        let Some(off) = off else { return self.put(l, x) };
+        self.heal_all();
+        say!(self, "disks {:?} are off", Vec::from_iter(each(off)));
+        self.servers.iter_mut().for_each(|it| it.up = off & bit(it.disk) == 0);
+        self.lose_voters();
+        for kind in [21, 28, 28, 44, 49, 49, 49, 72, 49, 72, 28, 72, 28, 80, 80, 72, 28, 80, 65] {
+            self.step((kind, x.next()));
+        }
+        if x.chance(50) {
+            self.heal_all();
+            [28, 49, 28, 49, 65, 65].into_iter().for_each(|it| self.step((it, x.next())));
         }
     }
 

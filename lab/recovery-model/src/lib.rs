@@ -9,6 +9,7 @@
 mod catalogue;
 mod checks;
 mod faults;
+mod marks;
 mod random;
 mod recovery;
 mod service;
@@ -20,7 +21,7 @@ use world::World;
 
 const STEPS: usize = 150;
 
-/// What happens, from 0 to 99, and the seed of its details.
+/// What happens, from 0 to 110, and the seed of its details.
 type Step = (usize, u64);
 
 /// A rule that is left out, to show that it is needed.
@@ -40,9 +41,11 @@ pub enum Omit {
     UnmarkedCopiesCastDoubt,
     OrdersCastDoubt,
     NewRunsAskEveryDisk,
-    DecisionsDateMarks,
-    SealsDateMarks,
-    OlderMarksWait,
+    OldMarksAreKept,
+    OldMarksAwaitMissingDisks,
+    OldMarksTakeTurns,
+    OldMarksVoidCounts,
+    RivalsAreGivenUpFirmly,
     Withholding,
 }
 
@@ -106,9 +109,11 @@ impl Case {
             UnmarkedCopiesCastDoubt,
             OrdersCastDoubt,
             NewRunsAskEveryDisk,
-            DecisionsDateMarks,
-            SealsDateMarks,
-            OlderMarksWait,
+            OldMarksAreKept,
+            OldMarksAwaitMissingDisks,
+            OldMarksTakeTurns,
+            OldMarksVoidCounts,
+            RivalsAreGivenUpFirmly,
             Withholding,
         ];
         let others = [
@@ -158,8 +163,9 @@ impl Case {
     fn draw(self, seed: u64) -> (usize, Vec<Step>) {
         let x = &mut Random(seed.wrapping_mul(0x2545f4914f6cdd1d));
         let size = if self.images && seed % 2 == 1 { 10 + x.below(11) } else { 5 + x.below(5) };
-        let starts =
-            [0, 3, 4, 7, 11, 18, 19, 21, 25, 26, 28, 42, 46, 49, 55, 58, 65, 69, 72, 80, 100];
+        let starts = [
+            0, 3, 4, 7, 11, 18, 19, 21, 25, 26, 28, 42, 46, 49, 55, 58, 65, 69, 72, 80, 100, 103, 106, 107, 111,
+        ];
         let mut kinds = vec![21, 28, 42, 49, 80];
         for span in starts.windows(2) {
             let weights = if span[1] - span[0] < 3 { [0, 0, 1, 6] } else { [0, 1, 1, 3] };

@@ -1,9 +1,10 @@
 //! Electing a successor, and what it learns from the servers.
 
 use crate::catalogue::{Entry, What};
+use crate::marks::Verdict;
 use crate::random::Random;
 use crate::world::{
-    Disks, Epoch, IDS, Log, PER_RUN, RUNS, Server, Stored, VOTERS, World, bit, each, say,
+    Disks, IDS, Log, PER_RUN, RUNS, Server, Stored, VOTERS, World, bit, each, say,
 };
 use crate::{Lost, Omit};
 
@@ -91,7 +92,7 @@ impl World {
         }
         for id in 0..IDS {
             if let Some((bytes, _)) = table.as_ref().and_then(|it| it.records[id]) {
-                self.adopt(l, id, bytes, best_epoch, 0);
+                self.adopt(l, id, bytes, 0);
             }
         }
         if x.chance(80) {
@@ -118,6 +119,7 @@ impl World {
         self.stamp(l);
         self.logs[l].lost |= lost;
         self.told.lost |= lost;
+        self.review_old_marks(l);
     }
 
     /// Servers that have yet to report look for earlier logs' copies of one run.
@@ -138,14 +140,14 @@ impl World {
     }
 
     /// A marked copy, or a record of a surviving table. Returns whether the log has those bytes.
-    fn adopt(&mut self, l: usize, id: usize, bytes: u8, mark: Epoch, disk: Disks) -> bool {
+    fn adopt(&mut self, l: usize, id: usize, bytes: u8, disk: Disks) -> bool {
         self.logs[l].found[id / PER_RUN] = true;
         if let Some((own, disks)) = &mut self.logs[l].records[id] {
             *disks |= if *own == bytes && disks.count_ones() < 3 { disk } else { 0 };
             return *own == bytes;
         }
         let run = self.run(&self.logs[l].catalogue, id / PER_RUN);
-        let adopts = !run.is_retired && run.archive.is_none() && mark >= run.since;
+        let adopts = !run.is_retired && run.archive.is_none();
         if adopts {
             self.stamp(l);
             self.logs[l].records[id] = Some((bytes, disk));
@@ -160,26 +162,23 @@ impl World {
                 continue;
             }
             say!(self, "server {s} reports to log {l}");
-            self.logs[l].reported_newest |= disk;
-            let Log { follows, lost, reported_newest, reported, .. } = self.logs[l];
-            let awaited =
-                self.disks(&self.logs[l].catalogue).0 & !(lost | reported_newest | reported);
             let mut is_whole = true;
             for at in 0..self.servers[s].copies.len() {
                 let Stored { id, bytes, mark, .. } = self.servers[s].copies[at];
-                // A log that was replaced may have gone on behind a cut, and marked a rival.
-                if mark.is_some_and(|it| it < follows)
-                    && awaited != 0
-                    && !self.omits(Omit::OlderMarksWait)
+                let record = self.logs[l].records[id];
+                let verdict = match mark.filter(|_| record.is_none()) {
+                    Some(mark) => self.judge_mark(l, id, mark, self.servers[s].disk),
+                    None => Verdict::Adopt,
+                };
+                if !matches!(verdict, Verdict::Adopt) {
+                    self.logs[l].found[id / PER_RUN] = true;
+                    is_whole &= matches!(verdict, Verdict::Keep);
+                } else if (mark.is_some() || record.is_some_and(|it| it.0 == bytes))
+                    && self.adopt(l, id, bytes, disk)
                 {
-                    is_whole = false;
-                    continue;
-                }
-                let is_known = self.logs[l].records[id].is_some_and(|it| it.0 == bytes);
-                if (mark.is_some() || is_known)
-                    && self.adopt(l, id, bytes, mark.unwrap_or_default(), disk)
-                {
-                    self.servers[s].copies[at].mark = Some(self.logs[l].epoch);
+                    if !self.servers[s].is_full {
+                        self.servers[s].copies[at].mark = Some(self.logs[l].epoch);
+                    }
                 } else {
                     let casts_doubt = !self.omits(Omit::UnmarkedCopiesCastDoubt);
                     self.logs[l].found[id / PER_RUN] |= casts_doubt;
@@ -191,6 +190,7 @@ impl World {
                 self.servers[s].went_back = false;
                 self.logs[l].reported |= disk;
                 self.told.lost &= !disk;
+                self.review_old_marks(l);
             }
             self.save(l, s);
         }

@@ -32,19 +32,26 @@ impl World {
         }
         let missing = self.disks(&log.catalogue).0 & !log.reported;
         let excused = if self.omits(Omit::DoubtUntilAllReport) { 2 } else { 0 };
-        match run.count {
-            Some(count) => self.count(l, r) < count,
-            None if missing.count_ones() <= excused => false,
-            None if log.found[r] && !self.omits(Omit::Doubt) => true,
-            None if self.omits(Omit::NewRunsAskEveryDisk) => log.lacking[r] == 0,
-            None => missing & !log.lost & !log.lacking[r] != 0,
+        match self.run(&log.catalogue, r).count.and(run.count) {
+            Some((count, _)) if self.count(l, r) >= count => false,
+            Some(_) if !run.may_be_short => true,
+            _ if missing.count_ones() <= excused && log.old_marks.are_settled() => false,
+            _ if log.found[r] && !self.omits(Omit::Doubt) => true,
+            _ if self.omits(Omit::NewRunsAskEveryDisk) => log.lacking[r] == 0,
+            _ => missing & !log.lost & !log.lacking[r] != 0,
         }
+    }
+
+    /// Whether the run has all that its seal counts.
+    pub fn is_whole(&self, l: usize, r: usize) -> bool {
+        self.run(&self.logs[l].catalogue, r).count.is_some_and(|it| self.count(l, r) >= it.0)
     }
 
     fn is_withheld(&self, l: usize, id: usize) -> bool {
         let log = &self.logs[l];
         let run = self.run(&log.catalogue[..log.firm], id / PER_RUN);
-        let counts = run.count.is_none() && !run.is_decided && !self.omits(Omit::Withholding);
+        let is_settled = self.is_whole(l, id / PER_RUN) || run.is_decided;
+        let counts = !is_settled && !self.omits(Omit::Withholding);
         counts && log.records[id].is_none() && log.unmarked[id] != 0
     }
 
@@ -65,7 +72,7 @@ impl World {
 
     pub fn takes(&self, l: usize, id: usize) -> bool {
         let run = self.run(&self.logs[l].catalogue, id / PER_RUN);
-        run.count.is_none() && run.archive.is_none() && self.answer(l, id) == Answer::NotFound
+        !run.is_sealed && !run.is_closed && self.answer(l, id) == Answer::NotFound
     }
 
     fn mark(&mut self, l: usize, s: usize, id: usize, bytes: u8) -> bool {
@@ -75,6 +82,7 @@ impl World {
     }
 
     fn store(&mut self, l: usize, s: usize, id: usize, bytes: u8) {
+        self.told.first_stored.entry((id, bytes)).or_insert(self.counter);
         if !self.servers[s].has(id, bytes) {
             let stored_in = self.logs[l].epoch;
             self.servers[s].copies.push(Stored { id, bytes, stored_in, mark: None });
@@ -104,7 +112,8 @@ impl World {
         let settles = self.is_withheld(l, id)
             && !self.is_in_doubt(l, r)
             && self.logs[l].unmarked[id] == 1 << bytes
-            && run.count.is_none()
+            && !run.is_sealed
+            && !run.is_closed
             && !run.is_retired
             && !run.is_decided;
         if !self.takes(l, id) && !settles {
@@ -161,13 +170,17 @@ impl World {
         let (r, log) = (x.below(RUNS), &self.logs[l]);
         let (run, firm) = (self.run(&log.catalogue, r), self.run(&log.catalogue[..log.firm], r));
         let is_unsure = self.is_in_doubt(l, r) || ids(r).any(|id| self.is_withheld(l, id));
-        let is_closed = run.count.is_some() && !run.is_sealed;
         let contents = std::array::from_fn(|it| log.records[r * PER_RUN + it].map_or(0, |it| it.0));
         let what = match x.below(10) {
             _ if run.is_retired => return,
             0..=1 if self.count(l, r) > 0 || log.found[r] => Retire(r),
             _ if run.archive.is_some() => return,
-            2..=6 if is_unsure && !run.is_decided || is_closed && x.chance(50) => {
+            2..=6 if is_unsure && !run.is_decided || run.is_closed && x.chance(50) => {
+                if !run.has_no_rivals && !log.old_marks.are_settled() {
+                    return self.give_up_rivals(l, r);
+                } else if log.old_marks.are_under_way() {
+                    return;
+                }
                 Decide(r, contents.map(|it| it != 0), !run.is_sealed && x.chance(50))
             }
             _ if is_unsure || self.count(l, r) == 0 => return,

@@ -5,6 +5,7 @@ use std::ops::Range;
 
 use crate::catalogue::{Entry, What};
 use crate::checks::Told;
+use crate::marks::OldMarks;
 use crate::random::Random;
 use crate::{Case, Omit, Step};
 
@@ -44,7 +45,11 @@ pub struct Stored {
 pub struct Server {
     pub up: bool,
     pub side: bool,
+    /// It has no room for the marks of a successor.
+    pub is_full: bool,
     pub disk: u8,
+    /// What its disk was called before its index was rebuilt.
+    pub former_disks: Disks,
     pub promised: Epoch,
     pub catalogue: Vec<Entry>,
     pub firm: usize,
@@ -79,8 +84,7 @@ pub struct Log {
     pub pending: Vec<(usize, u8, Disks)>,
     /// The epoch of the catalogue that it has inherited.
     pub follows: Epoch,
-    /// The disks that have reported their marks of that epoch, and those that have reported all.
-    pub reported_newest: Disks,
+    pub old_marks: OldMarks,
     pub reported: Disks,
     pub lost: Disks,
     /// The runs of which recovery has found a copy, a record or an order.
@@ -220,6 +224,8 @@ impl World {
             (19..=20, _) => self.cut_power(x),
             (21..=24, _) | (26..=44, None) => self.gather_promises(x),
             (25, _) => self.found(x),
+            (100..=102, _) => self.fill_disks(x),
+            (106, _) => self.rebuild_index(x),
             (_, None) => {}
             (26..=27, Some(l)) => self.back_up(l, x),
             (_, Some(l)) if self.logs[l].is_calling => self.call_roll(l),
@@ -234,6 +240,8 @@ impl World {
             (65..=68, Some(l)) => self.get(l, x),
             (69..=71, Some(l)) => self.commit(l, x),
             (72..=79, Some(l)) => self.order(l, x),
+            (103..=105, Some(l)) => self.drain(l, x),
+            (107..=110, Some(l)) => self.lose_holders(l, x),
             (_, Some(l)) => self.put(l, x),
         }
         self.check();
