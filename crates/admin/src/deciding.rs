@@ -3,9 +3,9 @@
 use std::collections::VecDeque;
 
 use chunkcast_wire::{
-    ChunkId, Decision, Doubt, MAX_STEP_IDS, Record, RecoveryRequest, RecoveryStage, RecoveryStep,
-    Refusal, Reply, Request, Scope, SignedDecision, VoterCertificateSigner, WITHHELD_DIGEST,
-    links_before,
+    ChunkId, Decision, Doubt, Fact, MAX_STEP_IDS, Record, RecoveryRequest, RecoveryStage,
+    RecoveryStep, Refusal, Reply, Request, Scope, SignedDecision, Version, VoterCertificateSigner,
+    WITHHELD_DIGEST, links_before,
 };
 
 /// A core with no I/O. Send each [`Self::request`] to a voter that has a leader, as often as it takes to get
@@ -17,10 +17,19 @@ pub struct Deciding {
     /// The log's count when the search began. A decision is refused if a late server has changed it.
     adopted: u64,
     doubts: Vec<Doubt>,
+    /// What earlier decisions have left writable under the prefix.
+    reopened: Vec<Scope>,
+    run_depth: u8,
     decided: Vec<Scope>,
 }
 
 enum Step {
+    Version,
+    /// Old marks that wait for missing disks make their records first, so that no filler takes their IDs.
+    GivingUpRivals,
+    Catalogue {
+        from: u64,
+    },
     Status,
     Doubts,
     /// Once the records after this ID are listed, `mends` is sent.
@@ -33,17 +42,24 @@ enum Step {
 }
 
 impl Deciding {
-    /// With `closes`, each doubtful root under the prefix is closed to new IDs, and all others stay
+    /// With `closes`, each doubtful or reopened root under the prefix is closed to new IDs, and all others stay
     /// writable. Without it, all under the prefix becomes writable that is not sealed.
     pub fn new(prefix: String, closes: bool) -> Deciding {
         Deciding {
             prefix,
             closes,
-            step: Step::Status,
+            step: Step::Version,
+            reopened: Vec::new(),
+            run_depth: 0,
             adopted: 0,
             doubts: Vec::new(),
             decided: Vec::new(),
         }
+    }
+
+    /// Whether the log was found ready. A refusal leads back to the steps before that.
+    pub fn has_begun(&self) -> bool {
+        matches!(self.step, Step::Doubts | Step::Listing { .. } | Step::Deciding(_))
     }
 
     /// The scopes whose decisions are firm.
@@ -51,10 +67,32 @@ impl Deciding {
         &self.decided
     }
 
+    /// What was reopened under the prefix and is not closed again, since it may have any number of new runs.
+    pub fn left_open(&self) -> impl Iterator<Item = &Scope> {
+        self.reopened.iter().filter(|it| !self.lies_in_one_root(it))
+    }
+
+    fn lies_in_one_root(&self, ids: &Scope) -> bool {
+        self.run_depth > 0 && Scope::root_of(&ids.prefix, self.run_depth).contains(ids.borrowed())
+    }
+
+    /// A decision replaces those within it.
+    fn on_earlier_decision(&mut self, Decision { scope, closes }: &Decision) {
+        if let Some(shared) = scope.borrowed().shared_with(Scope::under(&self.prefix)) {
+            self.reopened.retain(|it| !shared.contains(it.borrowed()));
+            self.reopened.extend((!closes).then(|| shared.owned()));
+        }
+    }
+
     /// `None` once all is decided.
     pub fn request(&self, signer: &dyn VoterCertificateSigner) -> Option<Request> {
         let prefix = self.prefix.clone();
         Some(match &self.step {
+            Step::Version => Request::Versions,
+            Step::GivingUpRivals => Request::Recovery(RecoveryRequest::Step(
+                RecoveryStep::GiveUpRivals(Scope::under(&prefix).owned()),
+            )),
+            &Step::Catalogue { from } => Request::Catalogue { from },
             Step::Status => Request::Status,
             Step::Doubts => Request::Doubts { prefix, after: self.doubts.last().cloned() },
             Step::Listing { after, mends, .. } => match mends.front() {
@@ -74,7 +112,25 @@ impl Deciding {
     /// After an error the caller should pause, and go on unless it is [`Refusal::Denied`]. It is
     /// [`Refusal::Doubtful`] while a server that is in touch has yet to report.
     pub fn on_reply(&mut self, reply: Reply) -> Result<(), Refusal> {
+        let after_rivals = if self.closes { Step::Catalogue { from: 0 } } else { Step::Status };
         match (&mut self.step, reply) {
+            (Step::Version, Reply::Versions(it)) if it.active >= Version::SECOND => {
+                self.step = Step::GivingUpRivals
+            }
+            (Step::Version, Reply::Versions(_)) | (Step::GivingUpRivals, Reply::Done) => {
+                self.step = after_rivals
+            }
+            (Step::Catalogue { .. }, Reply::Catalogue { page, .. }) if page.is_empty() => {
+                self.step = Step::Status
+            }
+            (Step::Catalogue { from }, Reply::Catalogue { page, .. }) => {
+                *from += page.len() as u64;
+                for entry in &page {
+                    if let Fact::Decision(it) = &entry.fact {
+                        self.on_earlier_decision(&it.decision);
+                    }
+                }
+            }
             (Step::Status, Reply::Status(status)) if status.leader.is_some() => {
                 match status.custody.recovery {
                     // A log that `init` made has lost nothing, and nothing is closed.
@@ -82,6 +138,7 @@ impl Deciding {
                     Some(it) if it.stage == RecoveryStage::Complete && it.reporting.is_empty() => {
                         (self.adopted, self.doubts, self.step) =
                             (it.adopted, Vec::new(), Step::Doubts);
+                        self.run_depth = it.run_depth;
                     }
                     Some(_) => return Err(Refusal::Doubtful),
                 }
@@ -97,7 +154,7 @@ impl Deciding {
             (Step::Listing { mends, .. }, Reply::Done) => drop(mends.pop_front()),
             (Step::Deciding(scopes), Reply::Done) => self.decided.extend(scopes.pop()),
             (_, Reply::Refused(Refusal::Doubtful)) => {
-                self.step = Step::Status;
+                (self.step, self.reopened) = (Step::Version, Vec::new());
                 return Err(Refusal::Doubtful);
             }
             (_, Reply::Refused(refusal)) => return Err(refusal),
@@ -117,6 +174,8 @@ impl Deciding {
         }
         let mut scopes =
             Vec::from_iter(self.doubts.iter().filter_map(|it| it.scope().shared_with(asked)));
+        let reopened = self.reopened.iter().filter(|it| self.lies_in_one_root(it));
+        scopes.extend(reopened.map(Scope::borrowed));
         scopes.sort_by_key(|it| (it.prefix, std::cmp::Reverse(it.reach)));
         scopes.dedup_by(|later, kept| kept.contains(*later));
         scopes.into_iter().rev().map(Scope::owned).collect()
@@ -173,6 +232,23 @@ mod tests {
             mends_for(&page, Some(&link(0, 1)), "run/", true),
             [RecoveryStep::FillGaps(gaps)]
         );
+    }
+
+    #[test]
+    fn adopting_closes_a_run_that_was_reopened_but_not_all_runs_to_come() {
+        let after = |prefix: &str, earlier: &[(&str, bool)]| {
+            let mut deciding = Deciding { run_depth: 2, ..Deciding::new(prefix.into(), true) };
+            for &(prefix, closes) in earlier {
+                let scope = Scope::under(prefix).owned();
+                deciding.on_earlier_decision(&Decision { scope, closes });
+            }
+            (deciding.scopes(), deciding.left_open().count())
+        };
+        let run = vec![Scope::under("mx/run7/").owned()];
+        assert_eq!(after("mx/run7/", &[("mx/", false)]), (run.clone(), 0));
+        assert_eq!(after("mx/", &[("mx/run7/", false), ("other/run/", false)]), (run, 0));
+        assert_eq!(after("mx/run7/", &[("mx/", false), ("mx/run7/", true)]), (vec![], 0));
+        assert_eq!(after("mx/", &[("", false)]), (vec![], 1));
     }
 
     #[test]

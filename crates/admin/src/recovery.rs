@@ -71,6 +71,21 @@ impl Default for Plan {
     }
 }
 
+impl Plan {
+    /// A reopening replaces the decisions within it. If it came first, lost IDs could be written meanwhile.
+    fn check_decisions(&self) -> Result<(), Failure> {
+        for closed in &self.adopt {
+            if let Some(reopened) = self.reopen.iter().find(|it| closed.starts_with(*it)) {
+                return Err(Failure::BadInput(format!(
+                    "--reopen {reopened:?} would undo --adopt {closed:?}. Reopen only the other runs, or \
+                     adopt this one and `chunkcast seal` it first"
+                )));
+            }
+        }
+        Ok(())
+    }
+}
+
 /// Signs a statement with the key of the cluster's authority.
 pub type AuthorityKey = Rc<dyn Fn(&[u8]) -> Bytes>;
 
@@ -165,6 +180,7 @@ struct Command {
 
 impl Command {
     async fn run(&self) -> Result<Recovered, Failure> {
+        self.plan.check_decisions()?;
         let mut census = Census::take(&self.asking, &self.means, &[]).await?;
         let found = Log::find(&self.asking, &census, !self.plan.force).await?;
         let recovery = found.as_ref().and_then(|(_, status)| status.custody.recovery.clone());
@@ -181,7 +197,7 @@ impl Command {
         log.take_in_steps(&lost.servers, RecoveryStep::DeclareLost).await?;
         let mut status = reports::await_all(&self.asking, &mut log, &mut census, &lost).await?;
         if status.custody.recovery.as_ref().is_some_and(|it| it.stage == RecoveryStage::Complete) {
-            status = self.decide(&mut log, status).await?;
+            status = self.decide(&mut log, (&mut census, &lost), status).await?;
         }
         Ok(Recovered { status, unverified, void_quotas: census.void_quotas })
     }
@@ -271,7 +287,12 @@ impl Command {
     }
 
     /// Returns the status after the operator's decisions.
-    async fn decide(&self, log: &mut Log, status: ClusterStatus) -> Result<ClusterStatus, Failure> {
+    async fn decide(
+        &self,
+        log: &mut Log,
+        (census, lost): (&mut Census, &Losses),
+        status: ClusterStatus,
+    ) -> Result<ClusterStatus, Failure> {
         let Plan { adopt, reopen, .. } = &self.plan;
         if adopt.is_empty() && reopen.is_empty() {
             return Ok(status);
@@ -279,12 +300,17 @@ impl Command {
         let closing = adopt.iter().map(|prefix| (prefix, true));
         for (prefix, closes) in closing.chain(reopen.iter().map(|prefix| (prefix, false))) {
             let mut deciding = Deciding::new(prefix.clone(), closes);
-            let mut advanced_at = self.asking.now();
+            let (mut advanced_at, mut has_waited) = (self.asking.now(), false);
             while let Some(request) = deciding.request(&*self.means.signer) {
-                let is_status = request == Request::Status;
+                let (is_status, has_begun) = (request == Request::Status, deciding.has_begun());
                 match deciding.on_reply(log.ask(request).await?) {
-                    Ok(()) if is_status => {}
+                    Ok(()) if !has_begun => {}
                     Ok(()) => advanced_at = self.asking.now(),
+                    // Servers with old marks report again, which may take as long as the first time.
+                    Err(_) if is_status && !std::mem::replace(&mut has_waited, true) => {
+                        reports::await_all(&self.asking, log, census, lost).await?;
+                        advanced_at = self.asking.now();
+                    }
                     Err(_) if self.asking.now() - advanced_at < self.plan.timeout => {
                         self.asking.pause().await
                     }
@@ -295,6 +321,11 @@ impl Command {
                         )));
                     }
                 }
+            }
+            if let Some(open) = some_of(Vec::from_iter(deciding.left_open())) {
+                return Err(Failure::BadInput(format!(
+                    "{open} was reopened as a whole, and stays writable; name each run to close in --adopt"
+                )));
             }
             let what = if closes { "Closed to new IDs" } else { "Reopened" };
             self.asking.note(match some_of(deciding.decided()) {

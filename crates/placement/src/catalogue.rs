@@ -8,20 +8,34 @@ use std::ops::Bound;
 
 use chunkcast_wire::plant::{Flaw, planted};
 use chunkcast_wire::{
-    CatalogueStatus, Fact, Founding, Incarnation, Incarnations, ListedDisk, Listing, Retirable,
-    Roster, ServerId, ServerMap,
+    CatalogueStatus, Fact, Founding, GroupName, Incarnation, Incarnations, ListedDisk, Listing,
+    Retirable, Roster, RunStage, ServerId, ServerMap, Version,
 };
 use serde::{Deserialize, Serialize};
 
 /// While so many names wait, the log takes no further order.
 const MAX_WAITING_NAMES: usize = 4096;
 
-/// Which answers an entry changes. Each kind changes those of the kinds after it too.
+/// Which answers an entry changes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Subject {
     Chunks,
     Stages,
     Groups,
+    /// Whether copies may be freed. An eviction denies nothing else, since its archive is true either way.
+    Copies,
+}
+
+impl Subject {
+    /// Whether answers about this wait for an entry of that kind.
+    fn waits_for(self, entry: Subject) -> bool {
+        entry == self || entry == Subject::Chunks
+    }
+}
+
+/// Only its own workers wait for a group. This sorts within its run, and is the name of no run.
+pub fn name_of_group(group: &GroupName) -> String {
+    format!("{}\0{}\0", group.run.prefix(), group.name)
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -132,29 +146,39 @@ impl Catalogue {
         let around = Retirable::names_covering(prefix)
             .flat_map(|name| from(name).take_while(move |((it, _), _)| it == name));
         let within = from(prefix).take_while(|((name, _), _)| name.starts_with(prefix));
-        let entries = around.chain(within).filter(|((_, it), _)| *it <= subject);
+        let entries = around.chain(within).filter(|((_, it), _)| subject.waits_for(*it));
         entries.map(|(_, &length)| length).max().unwrap_or(0)
     }
 
     /// Counts the next entry, and returns its number.
-    pub(crate) fn add(&mut self, fact: &Fact) -> u64 {
+    pub(crate) fn add(&mut self, fact: &Fact, version: Version) -> u64 {
         let number = self.length;
         self.length += 1;
         match fact {
             Fact::Order { order, .. } => {
-                let frees = order.target.stage().is_freed();
-                self.await_firmness(
-                    order.target.name(),
-                    if frees { Subject::Chunks } else { Subject::Stages },
-                )
+                let subject = match order.target.stage() {
+                    RunStage::Evicted if version >= Version::SECOND => Subject::Copies,
+                    stage if stage.is_freed() => Subject::Chunks,
+                    _ => Subject::Stages,
+                };
+                self.await_firmness(order.target.name(), subject)
+            }
+            Fact::Group(name, _) if version >= Version::SECOND => {
+                self.await_firmness(&name_of_group(name), Subject::Groups)
             }
             Fact::Group(name, _) => self.await_firmness(name.run.prefix(), Subject::Groups),
-            Fact::Listing(listing) => self.list(number, listing),
+            Fact::Uncounted(run) => self.await_firmness(run.prefix(), Subject::Stages),
+            Fact::Listing(_) | Fact::Relieved(_) => {
+                fact.listing().iter().for_each(|it| self.list(number, it))
+            }
             Fact::Begun { upgraded_in } if self.is_first() => {
                 self.upgraded_in = Some(*upgraded_in);
                 self.renew_electorate();
             }
-            Fact::Begun { .. } | Fact::Decision(_) | Fact::Activated(_) => {}
+            Fact::Begun { .. }
+            | Fact::Decision(_)
+            | Fact::Activated(_)
+            | Fact::RivalsGivenUp(_) => {}
             Fact::Shrunk => self.renew_electorate(),
         }
         if planted(Flaw::OrdersNeedNoMajority) && self.begun > 0 {
@@ -224,6 +248,28 @@ impl Catalogue {
         self.synced.get(&server)
     }
 
+    /// Whether the elector's word counts, and covers the last change of members.
+    pub(crate) fn has_members(&self, elector: &Listing, earlier: Incarnation) -> bool {
+        self.vote_of(elector, earlier) >= self.members
+    }
+
+    /// Which of its listings are [relieved](Listing::is_relieved), since their encoding does not say.
+    pub(crate) fn reliefs(&self) -> Vec<bool> {
+        let changes = self.changes.iter().map(|it| &it.1);
+        let all = self.roster.listings().chain(self.electorate.listings()).chain(changes);
+        all.map(|it| it.is_relieved).collect()
+    }
+
+    pub(crate) fn restore_reliefs(&mut self, reliefs: Vec<bool>) {
+        let mut reliefs = reliefs.into_iter();
+        for roster in [&mut self.roster, &mut self.electorate] {
+            for (listing, is_relieved) in roster.clone().listings().zip(&mut reliefs) {
+                roster.list(Listing { is_relieved, ..listing.clone() });
+            }
+        }
+        self.changes.iter_mut().zip(reliefs).for_each(|(change, it)| change.1.is_relieved = it);
+    }
+
     /// Whether it matters that the server has synced so much.
     pub(crate) fn is_news(&self, server: ServerId, new: &Synced) -> bool {
         self.synced(server).is_none_or(|old| {
@@ -253,7 +299,7 @@ impl Catalogue {
         let is_unchanged =
             |it: &&Listing| change.is_none_or(|new| new.location.server != it.location.server);
         let electors = self.electorate.listings().filter(is_unchanged).chain(change);
-        let electors = electors.filter(|it| !it.disks.is_empty());
+        let electors = electors.filter(|it| it.is_elector());
         let mut lengths = Vec::from_iter(electors.map(|it| self.vote_of(it, earlier)));
         let middle = lengths.len() / 2;
         match lengths.is_empty() {

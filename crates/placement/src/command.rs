@@ -4,9 +4,9 @@ use std::collections::BTreeSet;
 
 use chunkcast_wire::codec::{self, DecodeError};
 use chunkcast_wire::{
-    Addr, Admission, Build, Chunk, ChunkId, Claims, Founding, GroupRequest, Location, LogPosition,
-    Outcome, Quota, RecoveryStep, Registration, Retirable, Retirement, Run, ServerId, Session,
-    SignedDecision, Site, Version, VoterCertificate,
+    Addr, Admission, Build, Chunk, ChunkId, Claims, Fact, Founding, GroupRequest, Location,
+    LogPosition, Outcome, Quota, RecoveryStep, Registration, Retirable, Retirement, Run, ServerId,
+    Session, SignedDecision, Site, Version, VoterCertificate,
 };
 use serde::{Deserialize, Serialize};
 
@@ -216,7 +216,12 @@ impl Command {
             }
             Command::Recover(RecoveryStep::Inherit(page)) => {
                 let orders = page.entries.iter().filter_map(|(_, entry)| entry.fact.order());
-                orders.flat_map(|it| ids_of(&it.target)).for_each(|id| visit(&id))
+                orders.flat_map(|it| ids_of(&it.target)).for_each(|id| visit(&id));
+                for (_, entry) in &page.entries {
+                    if let Fact::Uncounted(run) = &entry.fact {
+                        visit(&run.first_id());
+                    }
+                }
             }
             Command::RetireUnsigned(run) => visit(&run.first_id()),
             Command::Retire(it) | Command::Inherit(it) => {

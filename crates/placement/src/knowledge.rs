@@ -81,6 +81,11 @@ impl Knowledge {
         self.doubts.is_short_around(Scope::one(id))
     }
 
+    /// Whether such a run can have had no chunk but those that its seal counts.
+    pub fn lies_in_counted_run(&self, id: &str) -> bool {
+        self.doubts.is_counted_around(Scope::one(id))
+    }
+
     /// The prefixes of such runs that may have IDs with this prefix.
     pub fn short_runs<'a>(&'a self, prefix: &'a str) -> impl Iterator<Item = &'a str> {
         self.doubts.short_runs(Scope::under(prefix))

@@ -30,7 +30,7 @@ mod totals;
 mod unsettled;
 mod vacancies;
 
-pub use catalogue::{Catalogue, Subject};
+pub use catalogue::{Catalogue, Subject, name_of_group};
 pub use command::{Command, Notice, Summons};
 pub use entry::{Condition, CopyHealth, Entry, count_distinct};
 pub use follower_groups::{FollowerGroups, LogMoment};

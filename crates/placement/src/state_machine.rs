@@ -3,16 +3,19 @@
 mod catalogue;
 mod claims;
 mod copysets;
+mod counts;
 mod custody;
 mod doubts;
 pub(crate) mod format14;
 pub(crate) mod format3;
 pub(crate) mod format4;
+mod given_up;
 mod history;
 mod joined;
 mod legacy;
 mod moves;
 mod new_runs;
+mod old_marks;
 mod opening;
 mod recovery;
 mod reports;
@@ -22,6 +25,7 @@ mod sites;
 mod suspected;
 mod version2;
 mod versions;
+mod votes;
 mod withdrawals;
 mod witnesses;
 
@@ -300,7 +304,8 @@ impl StateMachine {
         if !matches!(command, Command::Begin { .. }) {
             self.history.on_command(self.index);
         }
-        let earlier_notices = notices.len();
+        let (earlier_notices, earlier_entries) = (notices.len(), self.catalogue.length());
+        let ran_version_2 = self.runs_version_2();
         let may_complete_reports =
             matches!(command, Command::Report { .. } | Command::Catalogue(_) | Command::Recover(_));
         match command {
@@ -414,13 +419,16 @@ impl StateMachine {
             Command::Recover(RecoveryStep::FillGaps(ids)) => {
                 ids.into_iter().try_for_each(|id| self.fill_gap(id, records, notices))?
             }
+            Command::Recover(RecoveryStep::GiveUpRivals(ids)) => self.give_up_rivals(ids, records),
             Command::Recover(step) => self.take_step(step),
             Command::Decide { decision, adopted } => {
                 self.decide(decision, adopted, records, notices)
             }
             Command::Reported { server, complete } => self.on_reported(server, complete),
             Command::Report { server, session, complete } => {
-                if self.session(server).0 == session {
+                // A new report may have been demanded as the session was ended.
+                let (newest, is_open) = self.session(server);
+                if newest == session && (is_open || !self.runs_version_2()) {
                     self.on_reported(server, complete);
                 }
             }
@@ -443,7 +451,14 @@ impl StateMachine {
             }
         }
         self.list_drains(records);
-        if may_complete_reports {
+        if self.runs_version_2() && !ran_version_2 {
+            self.recall_refused_marks(notices);
+        }
+        if may_complete_reports
+            || self.runs_version_2() && self.catalogue.length() != earlier_entries
+            || self.version2.old_marks.needs_review()
+        {
+            self.review_old_marks(notices);
             self.review_roots(notices);
         }
         self.witness_retirements();
@@ -531,6 +546,7 @@ impl StateMachine {
             incarnations = account.admit(incarnations, &request.disks);
             self.include_in_roll_call(server);
             self.note_disowned_disks(&request);
+            self.note_unnamed_disks(&request, incarnations);
             self.note_lost_disks(server, incarnations);
             self.accounts.insert(server, account);
             self.silences.remove(&server);

@@ -51,7 +51,7 @@ use crate::{Catalogue, Confirmed, Entry, Milestone, Quotas, Records, StateMachin
 const STATE_MACHINE_KEY: &[u8] = &[0];
 /// Of the state machine and of every entry in its table.
 const FORMAT_VERSION: u8 = 16;
-/// That format, followed by the state machine's part for version 2.
+/// That format, followed by the state machine's part for version 2 and the catalogue's reliefs.
 const FORMAT_OF_VERSION_2: u8 = 17;
 /// Its state machine ends before the catalogue.
 const FORMAT_15: u8 = 15;
@@ -169,10 +169,11 @@ impl RecordStore {
                 whole.extend(added.into_iter().filter(|it| format <= it.0).flat_map(|it| it.1));
                 codec::decode(&whole).map(Some).map_err(damaged)
             }
-            Some((&FORMAT_OF_VERSION_2, both)) => {
-                let (mut state_machine, version2): (StateMachine, _) =
-                    codec::decode(both).map_err(damaged)?;
+            Some((&FORMAT_OF_VERSION_2, all)) => {
+                let (mut state_machine, version2, reliefs): (StateMachine, _, _) =
+                    codec::decode(all).map_err(damaged)?;
                 state_machine.version2 = version2;
+                state_machine.restore_reliefs(reliefs);
                 Ok(Some(state_machine))
             }
             Some((&FORMAT_VERSION, state_machine)) => {
@@ -675,7 +676,8 @@ impl Checkpoint {
 
 fn state_machine_row(state_machine: &StateMachine) -> (Vec<u8>, Option<Vec<u8>>) {
     let value = if state_machine.runs_version_2() {
-        codec::encode(&(FORMAT_OF_VERSION_2, state_machine, &state_machine.version2))
+        let reliefs = state_machine.catalogue().reliefs();
+        codec::encode(&(FORMAT_OF_VERSION_2, state_machine, &state_machine.version2, reliefs))
     } else {
         debug_assert_eq!(state_machine.version2, Version2::default(), "it would not be saved");
         codec::encode(&(FORMAT_VERSION, state_machine))

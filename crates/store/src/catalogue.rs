@@ -30,8 +30,9 @@ const COMPACTED_BYTES: std::ops::Range<u64> = 256 << 10..64 << 20;
 /// Entries for a disk to save. They are of the log that the same job binds it to.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct CataloguePart {
-    /// For a disk that has no name yet.
+    /// For a disk that has no name yet, or must give up the one that it has.
     pub name: DiskName,
+    pub renames: bool,
     pub first: u64,
     pub entries: Vec<CatalogueEntry>,
     /// The disk keeps an earlier log's catalogue until it has so many entries of this one.
@@ -74,7 +75,7 @@ impl CatalogueState {
             return CatalogueState { draft, ..self };
         }
         let known = if self.position.is_some_and(|it| it.epoch == epoch) { self.firm } else { 0 };
-        let name = if self.name == 0 { part.name } else { self.name };
+        let name = if self.name == 0 || part.renames { part.name } else { self.name };
         let firm = known.max(part.firm).min(length);
         CatalogueState { name, position, firm, is_damaged: false, draft: None }
     }

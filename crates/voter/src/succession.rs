@@ -45,7 +45,7 @@ pub fn succeed(
         // The inheritance will pass over the orders that the table has already.
         for number in 0..successor.catalogue().length() {
             if let Some(order) = records.catalogue_entry(number)?.fact.order() {
-                let ids = Scope::under(order.target.name()).owned();
+                let ids = order.target.scope().owned();
                 successor.note_old_scopes(&[ids], &records)?;
             }
         }

@@ -11,8 +11,8 @@ use serde::{Deserialize, Serialize};
 pub use self::roster::*;
 pub use self::saved::*;
 use crate::{
-    DiskNumber, FeedPosition, Founding, GroupName, Retirement, ServerId, Session, SignedDecision,
-    codec,
+    DiskNumber, FeedPosition, Founding, GroupName, Retirement, Run, Scope, ServerId, Session,
+    SignedDecision, codec,
 };
 
 /// The most entries in one message.
@@ -48,9 +48,32 @@ pub enum Fact {
     Decision(SignedDecision),
     /// An admin has raised the cluster's version.
     Activated(crate::Version),
+    /// `Listing`, of a server that [has no vote](Listing::is_relieved). This and the next two need version 2.
+    Relieved(Listing),
+    /// The count of this run's seal no longer proves that the run has all its chunks.
+    Uncounted(Run),
+    /// An operator is about to decide on these IDs, so no missing disk keeps their old marks waiting.
+    RivalsGivenUp(Scope),
+}
+
+impl From<Listing> for Fact {
+    fn from(listing: Listing) -> Fact {
+        match listing.is_relieved {
+            true => Fact::Relieved(Listing { is_relieved: false, ..listing }),
+            false => Fact::Listing(listing),
+        }
+    }
 }
 
 impl Fact {
+    pub fn listing(&self) -> Option<Listing> {
+        match self {
+            Fact::Listing(listing) => Some(listing.clone()),
+            Fact::Relieved(listing) => Some(Listing { is_relieved: true, ..listing.clone() }),
+            _ => None,
+        }
+    }
+
     pub fn order(&self) -> Option<&Retirement> {
         if let Fact::Order { order, .. } = self { Some(order) } else { None }
     }

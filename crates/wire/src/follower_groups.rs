@@ -80,17 +80,26 @@ impl GroupRequest {
         }
     }
 
-    /// A key needs the right to read all IDs that start with this.
-    pub fn prefix(&self) -> &str {
+    /// `None` for a list of groups.
+    pub fn group(&self) -> Option<&GroupName> {
         match self {
             Self::Turn(group, _)
             | Self::PatientTurn(group, ..)
             | Self::Join(group, ..)
             | Self::Peek(group)
             | Self::Forget(group, _)
-            | Self::Outlook { group, .. } => group.run.prefix(),
-            Self::List { within, .. } => within.as_ref().map_or("", Run::prefix),
+            | Self::Outlook { group, .. } => Some(group),
+            Self::List { .. } => None,
         }
+    }
+
+    /// A key needs the right to read all IDs that start with this.
+    pub fn prefix(&self) -> &str {
+        let run = match self {
+            Self::List { within, .. } => within.as_ref(),
+            _ => self.group().map(|it| &it.run),
+        };
+        run.map_or("", Run::prefix)
     }
 
     /// If it may found a group, that group's run.

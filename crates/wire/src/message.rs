@@ -175,6 +175,11 @@ pub enum Message {
     WriterReport(Box<crate::WriterReport>),
     /// From a client, to the voter that it uses, in place of `Holds`. Since version 2.
     HoldPage(Box<crate::HoldPage>),
+    /// To a server, before it hears that it is listed: the log lacks its marked copies. A walk from before
+    /// its last session expiry does not count. This needs version 2.
+    ReportOwed {
+        session: Session,
+    },
 }
 
 /// How a voter sees the log.

@@ -202,7 +202,7 @@ pub enum ClaimKind {
     /// `Holds`, or `Damaged`, for a copy that the log with so many recoveries had committed with these
     /// holders. If its successor has no record of the ID, this one claim makes one.
     Marked { recoveries: u16, holders: [ServerId; REPLICAS], damaged: bool },
-    /// `Holds`, for a copy that an earlier log has [given up](Outcome::Superseded). It makes no record.
+    /// `Holds`, for a copy that an earlier log has [given up](Outcome::Superseded). It ranks below every mark.
     Superseded,
 }
 
@@ -244,11 +244,17 @@ pub enum Outcome {
     Expired,
     /// Released: the chunk's run is retired.
     Retired,
-    /// The copy must stay, with no mark: nothing shows whether a lost log had committed it.
+    /// The copy must stay as it is: nothing shows yet whether it has its ID's bytes.
     Withheld,
     /// Released: the ID has no record, and may not get one.
     Barred(Bar),
-    /// `Conflict` for a copy that a lost log had committed: its ID has other bytes, or an operator has given it up.
-    /// The copy stays but gives up its mark, so that no reader and no later successor takes it.
+    /// `Conflict` for a copy that a lost log had committed: its ID has other bytes.
+    /// The copy stays but gives up its mark, so that no reader and no later successor prefers it.
     Superseded,
+    /// The copy has no mark and gets no record, but may be a chunk's last. It stays for `salvage`, until it
+    /// is discarded or retired. This needs version 2.
+    GivenUp,
+    /// `Pending`, because the run's eviction is not firm. Writers need not wait, since they can ask the archive.
+    /// This needs version 2.
+    Evicting,
 }

@@ -55,7 +55,7 @@ pub enum Flaw {
     EveryRestartIsSuspect,
     /// No root is doubtful once the silent servers are declared lost.
     LostDisksEndDoubt,
-    /// A marked copy is adopted in spite of a later seal or decision.
+    /// An old mark counts at once, whatever a missing disk may hold, and leaves a seal its count.
     OldMarksCount,
     /// `tier` takes every run for free of holds.
     TierIgnoresHolds,

@@ -166,6 +166,8 @@ pub enum RecoveryStep {
     },
     /// These doubtful IDs become empty chunks, so that the later packs of their series stay readable.
     FillGaps(Vec<ChunkId>),
+    /// It comes before a decision on these IDs, and needs version 2. See [`Fact::RivalsGivenUp`](crate::Fact).
+    GiveUpRivals(crate::Scope),
 }
 
 impl RecoveryStep {

@@ -43,8 +43,8 @@ pub struct Told {
     newest_open: Epoch,
     /// A log has taken the run for new. Its marks may then pass for those of later bytes on a missing disk.
     has_looked_new: [bool; RUNS],
-    /// When each ID was first stored with each content.
-    pub first_stored: BTreeMap<(usize, u8), u32>,
+    /// Under which log and when each ID was first stored with each content.
+    pub first_stored: BTreeMap<(usize, u8), (Epoch, u32)>,
     /// The limit that has overtaken each run, for its chunks and for its orders.
     limits: [[Option<Breach>; 2]; RUNS],
     /// The chunks and entries of which a wipe or a restore has left nothing on any server.
@@ -117,9 +117,8 @@ impl World {
         };
         let lost = log.lost | self.told.lost;
         let is_struck_off = |disk| log.catalogue.iter().any(|it| it.what == StrikeOff(disk));
-        let is_kept = |it: &&Server| {
-            lost & (bit(it.disk) | it.former_disks) == 0 && !is_struck_off(it.disk)
-        };
+        let is_kept =
+            |it: &&Server| lost & (bit(it.disk) | it.former_disks) == 0 && !is_struck_off(it.disk);
         let mut kept = self.servers.iter().filter(is_kept);
         let mut copies = self.servers.iter().flat_map(|it| &it.copies);
         let is_noticed = has_two_writers || ids(r).any(lacks);
@@ -207,9 +206,7 @@ impl World {
         let (r, is_read) = (id / PER_RUN, matches!(answer, Answer::Bytes(_)));
         let is_decision = |it: &&Entry| matches!(it.what, Decide(of, ..) if of == r);
         let last_decision = self.logs[l].catalogue.iter().rfind(is_decision);
-        let is_younger_than = |order: &Entry| {
-            matches!(answer, Answer::Bytes(it) if self.told.first_stored[&(id, it)] >= order.uid)
-        };
+        let is_younger_than = |order: &Entry| matches!(answer, Answer::Bytes(it) if self.told.first_stored[&(id, it)] >= (order.epoch, order.uid));
         let is_undone = |it: &&Entry| match it.what {
             Retire(of) if of == r => answer != Answer::Retired,
             _ if answer == Answer::Retired => false,
@@ -253,8 +250,8 @@ impl World {
                     _ => None,
                 };
                 if let Some(breach) = breach {
-                    let has_trace =
-                        breach == Breach::Unreadable || told.is_none_or(|it| self.has_trace(id, it));
+                    let has_trace = breach == Breach::Unreadable
+                        || told.is_none_or(|it| self.has_trace(id, it));
                     self.breach(breach, l, r, has_trace);
                 }
                 if let Some(order) = self.undone_order(l, id, answer).filter(|_| !is_replaced) {

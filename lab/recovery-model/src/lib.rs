@@ -164,7 +164,8 @@ impl Case {
         let x = &mut Random(seed.wrapping_mul(0x2545f4914f6cdd1d));
         let size = if self.images && seed % 2 == 1 { 10 + x.below(11) } else { 5 + x.below(5) };
         let starts = [
-            0, 3, 4, 7, 11, 18, 19, 21, 25, 26, 28, 42, 46, 49, 55, 58, 65, 69, 72, 80, 100, 103, 106, 107, 111,
+            0, 3, 4, 7, 11, 18, 19, 21, 25, 26, 28, 42, 46, 49, 55, 58, 65, 69, 72, 80, 100, 103,
+            106, 107, 111,
         ];
         let mut kinds = vec![21, 28, 42, 49, 80];
         for span in starts.windows(2) {

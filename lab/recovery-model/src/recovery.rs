@@ -3,9 +3,7 @@
 use crate::catalogue::{Entry, What};
 use crate::marks::Verdict;
 use crate::random::Random;
-use crate::world::{
-    Disks, IDS, Log, PER_RUN, RUNS, Server, Stored, VOTERS, World, bit, each, say,
-};
+use crate::world::{Disks, IDS, Log, PER_RUN, RUNS, Server, Stored, VOTERS, World, bit, each, say};
 use crate::{Lost, Omit};
 
 impl World {

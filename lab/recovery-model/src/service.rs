@@ -82,7 +82,7 @@ impl World {
     }
 
     fn store(&mut self, l: usize, s: usize, id: usize, bytes: u8) {
-        self.told.first_stored.entry((id, bytes)).or_insert(self.counter);
+        self.told.first_stored.entry((id, bytes)).or_insert((self.logs[l].epoch, self.counter));
         if !self.servers[s].has(id, bytes) {
             let stored_in = self.logs[l].epoch;
             self.servers[s].copies.push(Stored { id, bytes, stored_in, mark: None });

@@ -142,6 +142,23 @@ impl ChunkDisk {
         }
     }
 
+    /// The next start must rebuild the index, which then has no marks.
+    pub fn lose_journal(&mut self) {
+        let folder = self.folder.shared();
+        let names = folder.list().unwrap_or_default();
+        let journals = names.iter().filter(|it| it.starts_with("journal-"));
+        journals.for_each(|it| _ = folder.remove(it));
+        _ = folder.sync_names();
+    }
+
+    /// Another folder of the same server, with these contents.
+    pub fn sibling(&self, contents: ChunkSnapshot) -> ChunkDisk {
+        let mut disk = ChunkDisk::new(self.config.server, self.class, false, None, 1);
+        disk.config = self.config.clone();
+        disk.restore(contents);
+        disk
+    }
+
     /// Flips a bit in a tenth of the chunks.
     pub fn rot(&mut self, seed: u64) -> Result<(), String> {
         if let Contents::Hollow(store) = &mut self.store {

@@ -9,6 +9,7 @@ mod ending;
 mod events;
 mod judge;
 mod operator;
+mod upkeep;
 
 use std::collections::BTreeSet;
 use std::panic::catch_unwind;
@@ -17,7 +18,7 @@ use std::time::Duration;
 use chunkcast_admin::recovery::{Failure, Loss};
 use chunkcast_transfer::Transport;
 use chunkcast_wire::Founding;
-use chunkcast_workload::{Cluster, Disk, Host, Readers, Workload, Writers, mix};
+use chunkcast_workload::{Cluster, Disk, Host, Nanos, Readers, Workload, Writers, mix};
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -27,9 +28,10 @@ use self::events::{Backup, Event};
 pub use self::judge::Breach;
 use self::judge::{Log, Record};
 use self::operator::Attempt;
+pub use self::upkeep::FIRST_SEED_WITH_UPKEEP;
 use crate::seeds::{Crash, crash_of};
 use crate::world::World;
-use crate::{Costs, Hazards};
+use crate::{Costs, Hazards, Upgrade};
 
 const EVENTS: usize = 30;
 /// How often the story looks for answers, and lets `recover` go on.
@@ -70,6 +72,12 @@ struct Story {
     /// The operator has put the servers that joined later into the cluster file.
     lists_added_servers: bool,
     last_attempt: Result<(), Failure>,
+    /// The drained servers that never start again.
+    taken_away: BTreeSet<u16>,
+    /// The cluster began in version 1, and a server gets the new build when it restarts.
+    is_upgrading: bool,
+    /// How many runs were written only to see whether the cluster works.
+    trial_runs: u64,
 }
 
 pub fn try_disaster(seed: u64) -> Result<Disaster, Crash> {
@@ -92,7 +100,10 @@ impl Story {
             readers: Readers { count: 0, ..Readers::default() },
             ..Workload::default()
         };
+        let is_upgrading = seed >= FIRST_SEED_WITH_UPKEEP && dice.random_bool(0.2);
+        let by_hand = Upgrade { back_from: 0, back_until: 0, finish_from: Nanos::MAX };
         let hazards = Hazards {
+            upgrade: is_upgrading.then_some(by_hand),
             short_log: dice.random_bool(0.3),
             extra_disks: one_of(&mut dice, &[0, 0, 1]),
             ..Hazards::default()
@@ -115,11 +126,15 @@ impl Story {
             barred: Vec::new(),
             lists_added_servers: false,
             last_attempt: Ok(()),
+            taken_away: BTreeSet::new(),
+            is_upgrading,
+            trial_runs: 0,
         })
     }
 
     fn tell(mut self) -> Disaster {
-        let events = Event::draw_mix(&mut self.dice);
+        let has_upkeep = self.world.workload.seed >= FIRST_SEED_WITH_UPKEEP;
+        let events = Event::draw_mix(&mut self.dice, has_upkeep);
         self.work();
         for _ in 0..EVENTS {
             let event = one_of(&mut self.dice, &events);

@@ -40,7 +40,7 @@ mod world;
 
 pub use chunkcast_transfer::Transport;
 pub use costs::{Cost, Costs, Ledger, Node, Work};
-pub use disaster::{Breach, Disaster, try_disaster};
+pub use disaster::{Breach, Disaster, FIRST_SEED_WITH_UPKEEP, try_disaster};
 pub use draw::{FIRST_HARD_SEED, FIRST_HEAVY_SEED, GREY_SEEDS, UPGRADE_SEEDS, draw, draw_hazards};
 pub use hazards::Hazards;
 pub use holding::{Holding, try_holds};

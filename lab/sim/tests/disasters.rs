@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use chunkcast_sim::{Breach, try_disaster};
+use chunkcast_sim::{Breach, FIRST_SEED_WITH_UPKEEP, try_disaster};
 use chunkcast_wire::plant::{Flaw, plant};
 
 fn assert_seeds_pass(seeds: Range<u64>) {
@@ -28,6 +28,11 @@ fn further_disasters_keep_every_promise() {
 }
 
 #[test]
+fn disasters_among_drains_full_disks_and_upgrades_keep_every_promise() {
+    assert_seeds_pass(FIRST_SEED_WITH_UPKEEP..FIRST_SEED_WITH_UPKEEP + 30);
+}
+
+#[test]
 fn a_founder_that_loses_power_does_not_found_its_log_again() {
     assert_eq!(try_disaster(108_145).unwrap().breaches, []);
 }
@@ -35,7 +40,8 @@ fn a_founder_that_loses_power_does_not_found_its_log_again() {
 fn assert_is_caught(flaw: Flaw, is_its_breach: fn(&Breach) -> bool) {
     let breaks = |seed| try_disaster(seed).is_ok_and(|it| it.breaches.iter().any(is_its_breach));
     plant(Some(flaw));
-    let seed = (0..400).find(|&seed| breaks(seed));
+    let first = if flaw == Flaw::OldMarksCount { FIRST_SEED_WITH_UPKEEP } else { 0 };
+    let seed = (first..first + 400).find(|&seed| breaks(seed));
     plant(None);
     assert!(!breaks(seed.expect("some seed shows the flaw")), "{seed:?} fails without the flaw");
 }
@@ -56,6 +62,6 @@ fn a_chunk_is_denied_if_declared_losses_end_the_doubt() {
 }
 
 #[test]
-fn a_sealed_run_grows_if_old_marks_count() {
-    assert_is_caught(Flaw::OldMarksCount, |it| matches!(it, Breach::OrderUndone(_)));
+fn an_id_gets_its_former_bytes_if_old_marks_count_at_once() {
+    assert_is_caught(Flaw::OldMarksCount, |it| matches!(it, Breach::TwoContents(_)));
 }

@@ -6,8 +6,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use chunkcast_wire::{
-    DiskCatalogue, Founding, GivingUp, ListedDisk, Listing, Location, Member, NO_SERVER, Promise,
-    RecoveryReply, RecoveryRequest, Reply, Request, Roster, ServerId, ServerMap, VoterState,
+    DiskCatalogue, Fact, Founding, GivingUp, ListedDisk, Listing, Location, Member, NO_SERVER,
+    Promise, RecoveryReply, RecoveryRequest, Reply, Request, Roster, ServerId, ServerMap, Version,
+    VoterState,
 };
 
 use super::asking::{Asking, Silence, each};
@@ -93,6 +94,11 @@ impl Ballot {
 
     pub fn is_majority(&self) -> bool {
         self.best.catalogue.is_majority(&self.votes)
+    }
+
+    fn runs_version_2(&self) -> bool {
+        let mut facts = self.best.catalogue.entries.values().map(|it| &it.fact);
+        facts.any(|it| matches!(it, Fact::Activated(version) if *version >= Version::SECOND))
     }
 
     /// A log that runs counts the word of a server that has any of its listed disks.
@@ -228,7 +234,7 @@ impl Command {
     /// A silent server may only be cut off, and `recover` may be run beside it too. So only a side that
     /// reaches most servers' machines goes on with no majority. Two sides of one cut never both do.
     async fn check_reach(&self, census: &Census, roster: &Roster) -> Result<(), Failure> {
-        // A drained server stays listed when its machine is gone.
+        // A drained server may have kept its vote, in version 1 or beside too few others.
         let all = Vec::from_iter(roster.electors().filter(|it| !it.draining).map(|it| it.location));
         let silent = all.iter().filter(|at| !census.servers.contains_key(&at.server));
         // A machine that refuses the connection is on this side, and its server does not run.
@@ -252,6 +258,9 @@ impl Command {
         for (Loss { server, .. }, disk) in ballot.forfeited() {
             match disk {
                 None => given_up.servers.push(server),
+                Some(disk) if ballot.runs_version_2() => {
+                    given_up.disks.push((server, disk.name_or_incarnation()))
+                }
                 Some(disk) => given_up.disks.push((server, disk.name)),
             }
         }

@@ -40,7 +40,10 @@ pub fn doubt_line(status: &CustodyStatus, first: &[Doubt]) -> String {
 /// Healing moves only the copies that the log has records of.
 pub fn may_hold_unknown_chunks(status: &CustodyStatus, server: ServerId) -> bool {
     let owes_report = |it: &RecoveryStatus| {
-        it.unheard.contains(&server) || it.missing_disks.iter().any(|(owner, _)| *owner == server)
+        it.unheard.contains(&server)
+            || it.missing_disks.iter().any(|(owner, _)| *owner == server)
+            // The log withholds some of its copies.
+            || it.doubts > 0 && status.unaccounted.contains(&server)
     };
     unfinished_recovery(status).is_some()
         || status.recovery.as_ref().is_some_and(owes_report)

@@ -19,6 +19,14 @@ pub fn is_needed_for_writes(status: &ClusterStatus, server: ServerId) -> bool {
         && undrained(status).any(|it| it.member.location.server == server && may_run(it))
 }
 
+/// Whether it is an elector, and those that stay would be no majority.
+fn is_needed_for_orders(status: &ClusterStatus, server: ServerId) -> bool {
+    let electors = &status.custody.catalogue.electors;
+    let staying = undrained(status).filter(|it| it.up).map(|it| it.member.location.server);
+    electors.contains(&server)
+        && 2 * staying.filter(|it| electors.contains(it)).count() <= electors.len()
+}
+
 /// In words. `None` if there is nothing more to wait for, which [`confirm_drained`] then judges.
 pub fn left_to_drain(status: &ClusterStatus, server: ServerId) -> Option<String> {
     let Healing { surveyed, short: [_, one, two], to_move, .. } = status.healing;
@@ -44,6 +52,12 @@ pub fn left_to_drain(status: &ClusterStatus, server: ServerId) -> Option<String>
         ))
     } else if status.seats.iter().any(|seat| seat.server == server) {
         Some("it still votes; if that stays so, add a server that can take its seat".into())
+    } else if is_needed_for_orders(status, server) {
+        Some(
+            "orders still need its vote; if that stays so, start the other servers, or run \
+             `chunkcast upgrade finish`"
+                .into(),
+        )
     } else {
         None
     }

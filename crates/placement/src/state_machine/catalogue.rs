@@ -5,8 +5,8 @@ use std::io;
 
 use chunkcast_wire::{
     CatalogueEntry, CatalogueNews, CataloguePosition, CatalogueStatus, CatalogueSynced, DiskName,
-    DiskNumber, DiskState, Fact, GroupFounding, InheritedPage, ListedDisk, Listing, Member,
-    RecoveryStage, RecoveryStep, Registration, ServerId, Version,
+    DiskNumber, DiskState, Fact, GroupFounding, Incarnations, InheritedPage, ListedDisk, Listing,
+    Member, RecoveryStage, RecoveryStep, Registration, ServerId, Version,
 };
 use serde::{Deserialize, Serialize};
 
@@ -31,6 +31,8 @@ pub enum CatalogueCommand {
     Distrust(ServerId, DiskNumber),
     /// `Begin` for the first catalogue, which starts in this version unless a server is known to lack it.
     BeginIn(Version),
+    /// The leader ends the vote of this draining server.
+    Relieve(ServerId),
 }
 
 /// A missing disk that cannot return, since it is the earlier state of one that went back.
@@ -96,7 +98,7 @@ impl StateMachine {
         entry: &CatalogueEntry,
         records: &mut impl Records,
     ) -> u64 {
-        let number = self.catalogue.add(&entry.fact);
+        let number = self.catalogue.add(&entry.fact, self.active_version());
         records.add_entry(number, entry);
         number
     }
@@ -122,25 +124,30 @@ impl StateMachine {
                     if listing.disks.is_empty() {
                         self.take_step(RecoveryStep::DeclareLost(vec![server]));
                     }
-                    self.append(Fact::Listing(listing), records);
+                    self.append(listing.into(), records);
                     self.expiry(server, notices);
                 } else if let Some((synced, listing)) = self.judge_synced(server, &synced) {
                     if let Some(listing) = listing {
-                        self.append(Fact::Listing(listing), records);
+                        if self.has_unheard_disk_back(&listing) {
+                            self.demand_report(server);
+                        }
+                        self.version2.unnamed_disks.remove(&server);
+                        self.append(listing.into(), records);
                     }
                     self.catalogue.disowned.remove(&server);
                     self.catalogue.on_synced(server, synced, self.counter_base());
                 }
             }
+            CatalogueCommand::Relieve(server) => self.relieve(server, records),
             CatalogueCommand::Distrust(server, disk) => {
                 if let Some(listing) = self.listing_that_distrusts(server, disk) {
-                    self.append(Fact::Listing(listing), records);
+                    self.append(listing.into(), records);
                 }
             }
             CatalogueCommand::StrikeOff { upheavals, length } => {
                 if (upheavals, length) == (self.upheavals, self.catalogue.length()) {
                     for listing in Vec::from_iter(self.listings_after_striking_off()) {
-                        self.append(Fact::Listing(listing), records);
+                        self.append(listing.into(), records);
                     }
                 }
             }
@@ -151,6 +158,9 @@ impl StateMachine {
     pub fn catalogue_upkeep(&self, is_whole: bool) -> Option<CatalogueCommand> {
         if self.is_due_to_begin() {
             return Some(self.command_to_begin());
+        }
+        if let Some(server) = self.server_to_relieve() {
+            return Some(CatalogueCommand::Relieve(server));
         }
         let (upheavals, length) = (self.upheavals, self.catalogue.length());
         (is_whole && self.listings_after_striking_off().next().is_some())
@@ -174,8 +184,10 @@ impl StateMachine {
             let open = self.founding().filter(|_| self.recovery_stage() == RecoveryStage::Complete);
             upgraded_in = open.map_or(0, |it| it.recoveries);
             let listings = self.map().members.values().filter_map(|it| self.first_listing(it));
-            let facts =
-                Vec::from_iter(listings.map(Fact::Listing).chain(records.group_foundings()));
+            let mut listings = Vec::from_iter(listings);
+            self.relieve_at_first(&mut listings);
+            let listings = listings.into_iter().map(Fact::from);
+            let facts = Vec::from_iter(listings.chain(records.group_foundings()));
             facts.into_iter().for_each(|fact| _ = self.append(fact, records));
         }
         self.append(Fact::Begun { upgraded_in }, records);
@@ -263,12 +275,17 @@ impl StateMachine {
 
     fn listing_with(&self, old: &Listing, member: &Member, disks: &[ListedDisk]) -> Listing {
         let is_disowned = self.catalogue.disowned.contains(&member.location.server);
+        let unnamed = self.version2.unnamed_disks.get(&member.location.server);
+        let is_same = |listed: &ListedDisk, disk: &ListedDisk| {
+            let pair = (listed.incarnation, disk.incarnation);
+            listed.is(disk) || listed.name == 0 && unnamed.is_some_and(|it| it.contains(&pair))
+        };
         let mut missing = old.missing.clone();
-        missing.retain(|listed| !disks.iter().any(|it| listed.is(it)));
+        missing.retain(|listed| !disks.iter().any(|it| is_same(listed, it)));
         for listed in &old.disks {
             // A successor gives every disk a new incarnation. Any other new one means that copies are gone.
             let has_lost_copies = is_disowned || listed.incarnation > self.counter_base();
-            let gone = match disks.iter().find(|it| listed.is(it)) {
+            let gone = match disks.iter().find(|it| is_same(listed, it)) {
                 None => Some(*listed),
                 Some(it) if it.incarnation != listed.incarnation && has_lost_copies => {
                     Some(shadow_of(it))
@@ -283,7 +300,36 @@ impl StateMachine {
             missing.dedup();
         }
         let Member { location, draining, .. } = *member;
-        Listing { location, draining, disks: disks.into(), missing, barred: old.barred.clone() }
+        let (barred, is_relieved) = (old.barred.clone(), old.is_relieved && draining);
+        Listing { location, draining, disks: disks.into(), missing, barred, is_relieved }
+    }
+
+    /// Whether a disk leaves the missing ones by this listing, and may have chunks that the log lacks. Its
+    /// number does not matter.
+    fn has_unheard_disk_back(&self, new: &Listing) -> bool {
+        let old = self.catalogue.roster().get(new.location.server);
+        let mut back = old.iter().flat_map(|it| &it.missing).filter(|it| !new.missing.contains(it));
+        self.runs_version_2()
+            && back.any(|it| it.incarnation <= self.counter_base() || self.has_doubtful_runs())
+    }
+
+    /// A disk that is listed with no name goes by its incarnation, which this registration may replace.
+    pub(super) fn note_unnamed_disks(&mut self, request: &Registration, new: Incarnations) {
+        let server = request.location.server;
+        let Some(listing) = self.catalogue.roster().get(server) else { return };
+        let is_unnamed = |old| {
+            let mut listed = listing.disks.iter().chain(&listing.missing);
+            (1..=self.counter_base()).contains(&old)
+                && listed.any(|it| (it.name, it.incarnation) == (0, old))
+        };
+        let pairs = request.disks.iter().zip(new.0);
+        let pairs = pairs.filter_map(|(disk, new)| Some((disk.as_ref()?.incarnation, new)));
+        let pairs = Vec::from_iter(pairs.filter(|it| is_unnamed(it.0)));
+        if !pairs.is_empty() && self.runs_version_2() {
+            let known = self.version2.unnamed_disks.entry(server).or_default();
+            known.retain(|it| new.contains(it.1));
+            known.extend(pairs);
+        }
     }
 
     /// The first of the request's disks that is lost for ever.
@@ -315,7 +361,10 @@ impl StateMachine {
             if let Some(old) =
                 self.catalogue.roster().get(server).filter(|it| it.draining != draining)
             {
-                self.append(Fact::Listing(Listing { draining, ..old.clone() }), records);
+                self.append(
+                    Listing { draining, is_relieved: false, ..old.clone() }.into(),
+                    records,
+                );
             }
         }
     }
@@ -347,8 +396,10 @@ impl StateMachine {
     ) -> Vec<Listing> {
         let without = |old: &Listing| {
             let (server, mut new) = (old.location.server, old.clone());
-            let is_lost =
-                |it: &ListedDisk| servers.contains(&server) || disks.contains(&(server, it.name));
+            let is_lost = |it: &ListedDisk| {
+                let name = if self.runs_version_2() { it.name_or_incarnation() } else { it.name };
+                servers.contains(&server) || disks.contains(&(server, name))
+            };
             new.missing.extend(new.disks.extract_if(.., |it| is_lost(it)));
             let named = new
                 .missing
@@ -377,7 +428,7 @@ impl StateMachine {
             let server = listing.location.server;
             let has_lost_a_disk =
                 self.catalogue.roster().get(server).is_some_and(|it| it.disks != listing.disks);
-            self.append(Fact::Listing(listing), records);
+            self.append(listing.into(), records);
             if has_lost_a_disk {
                 self.expiry(server, notices);
             }
@@ -449,6 +500,10 @@ impl StateMachine {
                 self.on_decision(&it.decision, (self.catalogue.length(), entry.recoveries), notices)
             }
             Fact::Activated(version) => self.versions.raise_to(*version),
+            // A first catalogue has these before its activation, and only version 2 saves them.
+            Fact::Relieved(_) => self.versions.raise_to(Version::SECOND),
+            Fact::Uncounted(run) => self.on_uncounted(run, records)?,
+            Fact::RivalsGivenUp(ids) => self.on_rivals_given_up(ids.borrowed(), entry.recoveries),
             Fact::Listing(_) | Fact::Shrunk | Fact::Begun { .. } => {}
         }
         self.append_entry(&entry, records);

@@ -88,7 +88,7 @@ impl StateMachine {
         notices: &mut Vec<Notice>,
     ) -> io::Result<bool> {
         let Claimant { holder: holder @ Holder { server, .. }, session, is_draining, .. } = *by;
-        let (mut kind, trace) = reports::split(kind);
+        let (claimed, (mut kind, trace)) = (kind, reports::split(kind));
         // It may have been called drained, so it takes no sound holder's place.
         if is_draining && matches!(kind, ClaimKind::Replaces(it) if !it.contains(server)) {
             kind = ClaimKind::Holds;
@@ -111,11 +111,18 @@ impl StateMachine {
         let contested = self.pending.has(key);
         let stage = if contested { RunStage::Open } else { records.stage(id.as_str())? };
         // A server names all its copies, with marks or without, before it has reported its marks.
-        if trace.is_some() && self.owes_marks(server) {
-            self.note_old_name(id.as_str(), records)?;
+        if let Some(trace) = trace.filter(|_| self.owes_marks(server)) {
+            self.note_report((id, stage.is_freed()), trace, records)?;
         }
         if stage.is_freed() && self.defer_for_order(id.as_str(), Subject::Chunks) {
             notices.push(tell(&claim, Outcome::Pending));
+            return Ok(false);
+        } else if stage == RunStage::Evicted {
+            let outcome = match self.defer_for_order(id.as_str(), Subject::Copies) {
+                true => Outcome::Evicting,
+                false => self.unless_given_up((id, (server, content)), claimed, Outcome::Retired),
+            };
+            notices.push(tell(&claim, outcome));
             return Ok(false);
         } else if stage.is_freed() {
             notices.push(tell(&claim, Outcome::Retired));
@@ -202,6 +209,7 @@ impl StateMachine {
                 }
             }
         };
+        let outcome = self.unless_given_up((id, (server, content)), claimed, outcome);
         if is_replaced && kind != ClaimKind::Absent {
             self.follow_replaced_copy(server, chunk.clone(), outcome);
         }
@@ -262,6 +270,8 @@ impl StateMachine {
             | Outcome::Retired
             | Outcome::Superseded
             | Outcome::Barred(_)
+            | Outcome::GivenUp
+            | Outcome::Evicting
             | Outcome::Withheld => {}
         }
     }

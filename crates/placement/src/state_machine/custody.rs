@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use chunkcast_wire::{CustodyStatus, Founding, Retirable, Retirement, Run, ServerId};
+use chunkcast_wire::{CustodyStatus, Founding, Retirable, Retirement, Run, Scope, ServerId};
 use serde::{Deserialize, Serialize};
 
 use super::StateMachine;
@@ -54,9 +54,14 @@ impl StateMachine {
     }
 
     pub fn custody_status(&self) -> CustodyStatus {
+        let withholding = self.doubts.withheld_within(Scope::under(""));
+        let withholding = BTreeSet::from_iter(withholding.map(|(_, (server, _))| server));
         let is_unaccounted = |&server: &ServerId| {
             self.session(server).0 == 0
                 || self.owes_report(server)
+                || withholding.contains(&server)
+                || self.doubts.has_overflowed() && self.has_doubtful_runs()
+                || self.version2.old_marks.lie_on(server)
                 || self.history.has_yet_to_answer(server)
         };
         CustodyStatus {

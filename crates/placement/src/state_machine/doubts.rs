@@ -16,9 +16,10 @@ use chunkcast_wire::{
 };
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use self::scopes::ScopeMap;
+pub(super) use self::scopes::ScopeMap;
 use super::StateMachine;
 use super::opening::Edition;
+use crate::pending::Key;
 use crate::store::last_id_in;
 use crate::totals::runs_of;
 use crate::{Notice, Records};
@@ -27,10 +28,10 @@ use crate::{Notice, Records};
 const MAX_ROOTS: usize = 1 << 17;
 /// With more of either, only decisions end the doubt about roots.
 const MAX_SHORT_RUNS: usize = 1 << 17;
-const MAX_WITHHELD_IDS: usize = 1 << 16;
-const MAX_COPIES_PER_WITHHELD_ID: usize = 32;
+pub(super) const MAX_WITHHELD_IDS: usize = 1 << 16;
+pub(super) const MAX_COPIES_PER_WITHHELD_ID: usize = 32;
 /// A further decision is refused, unless it replaces one.
-const MAX_DECISIONS: usize = 1 << 18;
+pub(super) const MAX_DECISIONS: usize = 1 << 18;
 /// A kept table is searched for roots in pages of so many records.
 const RECORDS_PER_SEARCH: usize = 256;
 
@@ -53,8 +54,9 @@ struct Lists {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 struct Shortfall {
+    /// 0 if the count is void.
     chunks: u64,
-    /// An operator has given those chunks up, so that the count casts no doubt.
+    /// An operator has given those chunks up, or the count is void, so that it casts no doubt.
     is_given_up: bool,
 }
 
@@ -136,7 +138,7 @@ impl Doubts {
             && let Some(last) = page.last().map(|it| &it.chunk.id)
         {
             for record in &page {
-                doubts.note_old(Scope::under(record.chunk.id.as_str()), log, records)?;
+                doubts.note_old(Scope::one(record.chunk.id.as_str()), log, records)?;
             }
             let root = Some(doubts.root_of(last.as_str())).filter(|it| it.reach == Reach::Deep);
             after = match root.map(|it| Run::new(it.prefix)) {
@@ -209,6 +211,20 @@ impl Doubts {
             self.change().withheld.insert(Scope::one(id.as_str()), copies);
         } else if !self.0.has_overflowed {
             self.change().has_overflowed = true;
+        }
+    }
+
+    pub(super) fn withheld_within<'a>(
+        &'a self,
+        ids: Scope<&'a str>,
+    ) -> impl Iterator<Item = (Scope<&'a str>, UnmarkedCopy)> {
+        self.0.withheld.within(ids).flat_map(|(id, copies)| copies.iter().map(move |&it| (id, it)))
+    }
+
+    /// The run's count is void. It stays listed, since its archive may have chunks that were given up.
+    pub(super) fn forget_shortfall(&mut self, run: Scope<&str>) {
+        if self.0.short_runs.len() < MAX_SHORT_RUNS || self.0.short_runs.get(run).is_some() {
+            self.change().short_runs.insert(run, Shortfall { chunks: 0, is_given_up: true });
         }
     }
 
@@ -286,14 +302,30 @@ impl Doubts {
         Ok(page)
     }
 
-    /// Whether a sealed run around these IDs lacks chunks, even if an operator has given those up.
-    pub fn is_short_around(&self, ids: Scope<&str>) -> bool {
-        self.0.short_runs.around(ids).next().is_some()
+    fn may_lack_chunks(&self, (run, shortfall): (Scope<&str>, &Shortfall)) -> bool {
+        shortfall.chunks > 0 || self.0.decisions.touching(run).next().is_some()
     }
 
-    /// Such runs that touch these IDs, in order.
+    /// Whether a sealed run around these IDs may lack chunks, even if an operator has given those up.
+    pub fn is_short_around(&self, ids: Scope<&str>) -> bool {
+        self.0.short_runs.around(ids).any(|it| self.may_lack_chunks(it))
+    }
+
+    /// Whether such a run can have had no chunk but those that its seal counts.
+    pub fn is_counted_around(&self, ids: Scope<&str>) -> bool {
+        self.0.short_runs.around(ids).any(|(_, it)| !it.is_given_up)
+    }
+
+    /// The runs that may lack chunks and touch these IDs, in order.
     pub fn short_runs<'a>(&'a self, ids: Scope<&'a str>) -> impl Iterator<Item = &'a str> {
-        self.0.short_runs.touching(ids).map(|(run, _)| run.prefix)
+        let short = self.0.short_runs.touching(ids).filter(|&it| self.may_lack_chunks(it));
+        short.map(|(run, _)| run.prefix)
+    }
+
+    /// Whether a decision has given up what was missing here, and no chunk has been written since.
+    pub(super) fn is_given_up_for_good(&self, id: &ChunkId) -> bool {
+        let mut short = self.0.short_runs.around(Scope::one(id.as_str()));
+        self.closes(id) || short.any(|(_, it)| it.is_given_up && it.chunks > 0)
     }
 
     /// Whether a sealed run around this withheld ID lacks as many chunks as it has such IDs. Once every disk
@@ -348,12 +380,25 @@ impl StateMachine {
         self.recovery_stage() != RecoveryStage::Complete || self.doubts.count() > 0
     }
 
-    /// An earlier log has had a copy or an order of this name.
-    pub(super) fn note_old_name(&mut self, name: &str, records: &impl Records) -> io::Result<()> {
+    /// An earlier log has had a copy or an order among these IDs.
+    pub(super) fn note_old(&mut self, ids: Scope<&str>, records: &impl Records) -> io::Result<()> {
         if !self.frees_no_name() {
             return Ok(());
         }
-        self.doubts.note_old(Scope::under(name), self.recoveries(), records)
+        // Version 1 takes an ID that ends with a slash for a run.
+        let ids = if self.runs_version_2() { ids } else { Scope::under(ids.prefix) };
+        self.doubts.note_old(ids, self.recoveries(), records)
+    }
+
+    /// Whether the ID's root has taken chunks and is not doubtful, so that it can lack none of an earlier log.
+    pub(super) fn lies_in_new_run(&self, id: &ChunkId, records: &impl Records) -> io::Result<bool> {
+        let root = self.doubts.root_of(id.as_str());
+        let has_chunks = match Run::new(root.prefix).ok().filter(|_| root.reach == Reach::Deep) {
+            Some(run) => records.totals(&Retirable::Run(run))?.chunks > 0,
+            None => false,
+        };
+        Ok((has_chunks || self.new_runs.cover(id.as_str()) || self.pending.has(Key::of(id)))
+            && !self.doubts(Scope::one(id.as_str()), records)?)
     }
 
     /// An earlier log may have committed chunks among these IDs.
@@ -408,6 +453,22 @@ impl StateMachine {
         Ok(())
     }
 
+    /// Voids the counts around an ID that is to take a filler, and returns whether that is firm. A run that is
+    /// short stays doubtful until the decision.
+    pub(super) fn void_counts_for_filler(
+        &mut self,
+        id: &ChunkId,
+        records: &mut impl Records,
+    ) -> io::Result<bool> {
+        let short = self.doubts.0.short_runs.around(Scope::one(id.as_str()));
+        let short = Vec::from_iter(short.map(|(run, &shortfall)| (run.owned(), shortfall)));
+        let is_firm = self.void_counts_around(id.as_str(), |_| true, records)?;
+        for (run, shortfall) in short {
+            self.doubts.change().short_runs.insert(run.borrowed(), shortfall);
+        }
+        Ok(is_firm)
+    }
+
     /// Forgets the roots and withheld IDs in the scope. The holders of those IDs claim their copies again.
     pub(super) fn end_doubts(&mut self, ids: Scope<&str>, notices: &mut Vec<Notice>) {
         if self.doubts.0.roots.within(ids).next().is_some() {
@@ -432,10 +493,15 @@ impl StateMachine {
         }
     }
 
-    /// Whether every listed disk has reported its marked copies, so that none can hide a chunk.
+    /// Whether every marked copy is judged, so that no disk can hide a chunk.
     pub(super) fn has_heard_every_disk(&self) -> bool {
+        !self.doubts.has_overflowed()
+            && self.version2.old_marks.are_settled()
+            && self.has_every_disk_reported()
+    }
+
+    pub(super) fn has_every_disk_reported(&self) -> bool {
         self.recovery_stage() >= RecoveryStage::AdoptingUnmarked
-            && !self.doubts.has_overflowed()
             && self.catalogue().begun().is_some()
             && self.catalogue().roster().listings().all(|it| {
                 it.is_struck_off() || it.missing.is_empty() && !self.owes_marks(it.location.server)
@@ -454,13 +520,19 @@ impl StateMachine {
         }
     }
 
-    /// Whether the log would take a decision whose operator has seen so many adopted chunks.
-    pub fn takes_decision(&self, decision: &Decision, adopted: u64) -> bool {
-        let decisions = &self.doubts.0.decisions;
+    /// Whether no server that is in touch could still bring a chunk among these IDs.
+    pub fn may_give_up(&self, ids: Scope<&str>) -> bool {
         self.frees_no_name()
             && self.takes_new_ids()
             && self.takes_entries()
             && !self.awaits_a_report()
+            && self.has_judged_old_marks(ids)
+    }
+
+    /// Whether the log would take a decision whose operator has seen so many adopted chunks.
+    pub fn takes_decision(&self, decision: &Decision, adopted: u64) -> bool {
+        let decisions = &self.doubts.0.decisions;
+        self.may_give_up(decision.scope.borrowed())
             && self.reports.adopted == adopted
             && (decisions.len() < MAX_DECISIONS
                 || decisions.within(decision.scope.borrowed()).next().is_some())
@@ -476,6 +548,7 @@ impl StateMachine {
         let decision = signed.decision.clone();
         if self.takes_decision(&decision, adopted) && !self.has_decided(&decision) {
             let number = self.append(Fact::Decision(signed), records);
+            self.keep_withheld_copies(decision.scope.borrowed());
             self.on_decision(&decision, (number, self.recoveries()), notices);
         }
     }

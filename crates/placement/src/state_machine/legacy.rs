@@ -7,6 +7,7 @@
 mod adoption;
 mod gaps;
 mod losses;
+mod marks;
 mod orders;
 mod refused;
 mod withheld;

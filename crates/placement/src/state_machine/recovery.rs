@@ -15,7 +15,7 @@ use std::ops::Range;
 use chunkcast_wire::{
     ChunkId, ClaimKind, ClusterMap, Digest, DiskNumber, DiskState, FEW_DISKS, Founding, Holder,
     Location, MAX_DISKS, Member, Outcome, Placement, REPLICAS, RecoveryStage, RecoveryStatus,
-    RecoveryStep, Registration, ServerId, VOTERS,
+    RecoveryStep, Registration, ServerId, Session, VOTERS,
 };
 use serde::{Deserialize, Serialize};
 
@@ -268,6 +268,7 @@ impl StateMachine {
             }
             (RecoveryStep::Inherit(page), _) => self.has_inherited(page),
             (RecoveryStep::Shrink { servers, disks }, _) => self.has_shrunk(servers, disks),
+            (RecoveryStep::GiveUpRivals(ids), _) => self.has_given_up_rivals(ids.borrowed()),
             // Only the records can tell.
             (RecoveryStep::AdoptWithheld(_) | RecoveryStep::FillGaps(_), _) => false,
             // No voter proposes the steps that only old logs have.
@@ -466,6 +467,23 @@ impl StateMachine {
         });
     }
 
+    /// Ending its session tells the new report from one that is on its way.
+    pub(super) fn demand_new_report(&mut self, server: ServerId, notices: &mut Vec<Notice>) {
+        let is_fenced = self.map().members.get(&server).is_none_or(|it| it.fenced);
+        let is_away = is_fenced || self.is_declared_lost(server);
+        self.change_recovery(|recovery| {
+            recovery.owing.insert(server, Owes::AllCopies);
+            recovery.awaited.extend((!is_away).then_some(server));
+        });
+        self.expiry(server, notices);
+    }
+
+    /// The session in which the server must be told that the log lacks its marked copies.
+    pub fn session_that_owes_marks(&self, server: ServerId) -> Option<Session> {
+        let (session, is_open) = self.session(server);
+        (is_open && self.runs_version_2() && self.owes_marks(server)).then_some(session)
+    }
+
     /// A report that leaves out a disk does not count. The server makes another when it is back.
     pub(super) fn on_reported(&mut self, server: ServerId, complete: bool) {
         if self.lacks_a_disk(server) {
@@ -556,6 +574,11 @@ impl StateMachine {
 
     pub(super) fn is_declared_lost(&self, server: ServerId) -> bool {
         self.opening.as_ref().is_some_and(|it| it.lost.contains(&server))
+    }
+
+    /// Whether a server that is in touch has yet to report its marked copies.
+    pub(super) fn awaits_marks(&self) -> bool {
+        self.custody.recovery.as_ref().is_some_and(|it| it.awaits(Owes::AllCopies))
     }
 
     /// Whether a server that is in touch has yet to finish its report.

@@ -1,7 +1,7 @@
 //! What a successor makes of the copies that servers report.
 //!
 //! A *marked* copy proves that an earlier log had committed its chunk, so it is adopted however late it
-//! comes. Only a seal or a decision that is younger than the mark keeps it out.
+//! comes, unless its ID has other bytes. An [old mark](super::old_marks) first waits for those.
 //!
 //! A copy with no mark may be the last of a committed chunk, or the bytes of a refused write. It makes no
 //! record, and only *withholds* its ID until it is clear which.
@@ -9,7 +9,6 @@
 use std::collections::BTreeMap;
 use std::io;
 
-use chunkcast_wire::plant::{Flaw, planted};
 use chunkcast_wire::{
     Bar, Chunk, ChunkId, ClaimKind, Digest, Outcome, RecoveryStage, RunStage, Scope, ServerId,
 };
@@ -24,8 +23,8 @@ use crate::{Entry, Notice, Records, Subject};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Reports {
-    /// The servers that have reported marks from before the last log, each with its oldest.
-    oldest_marks: BTreeMap<ServerId, u16>,
+    /// In version 1, the servers that have reported marks from before the last log, each with its oldest.
+    pub(super) oldest_marks: BTreeMap<ServerId, u16>,
     /// How many records reports have made.
     pub(super) adopted: u64,
 }
@@ -67,6 +66,8 @@ impl StateMachine {
     ) -> io::Result<Option<Outcome>> {
         let same = known.filter(|it| (it.digest, it.size) == claim.content);
         let server = claim.holder.server;
+        let (is_new, has_rival) = (same.is_none_or(|it| it.is_withheld()), same != known);
+        let has_rival = has_rival && known.is_some_and(|it| !it.is_withheld());
         match trace {
             Trace::Marked(_) if same.is_none() && self.awaits_later_marks_than(server) => {
                 Ok(Some(Outcome::Pending))
@@ -74,8 +75,14 @@ impl StateMachine {
             _ if !self.frees_no_name() => {
                 self.withhold_gaps_before((id, known), records, notices).map(|()| None)
             }
-            Trace::Marked(marked_in) if same.is_none_or(|it| it.is_withheld()) => {
+            Trace::Marked(marked_in) if is_new && self.runs_version_2() => {
+                self.hold_back_mark((id, has_rival), (server, Some(marked_in)), records)
+            }
+            Trace::Marked(marked_in) if is_new => {
                 self.refuse_mark((id, server), marked_in, records)
+            }
+            Trace::Superseded if known.is_none() && self.runs_version_2() => {
+                self.hold_back_mark((id, false), (server, None), records)
             }
             Trace::Superseded if same.is_none_or(|it| self.is_unsettled(&it)) => {
                 Ok(Some(Outcome::Expired))
@@ -92,53 +99,39 @@ impl StateMachine {
                 || self.quotas.have_ever_bound(id))
     }
 
-    /// The outcome of a reported copy whose mark must not count, or not yet. The ID has no record of its bytes.
-    fn refuse_mark(
-        &mut self,
-        (id, server): (&ChunkId, ServerId),
-        marked_in: u16,
-        records: &impl Records,
-    ) -> io::Result<Option<Outcome>> {
-        if marked_in < self.oldest_mark(server) {
-            self.reports.oldest_marks.insert(server, marked_in);
-        }
+    /// The count of recoveries of the last log that has given up what was missing under this ID.
+    pub(super) fn given_up_in(&self, id: &ChunkId) -> u16 {
         let decided = self.doubts.decision_on(Scope::one(id.as_str()));
-        let mut sealed_in = 0;
-        for run in runs_of(id.as_str()) {
+        decided.map_or(0, |it| it.recoveries).max(self.catalogue().upgraded_in())
+    }
+
+    /// The count of recoveries of the last log that has counted a run around this ID.
+    pub(super) fn sealed_in(&self, id: &ChunkId, records: &impl Records) -> io::Result<u16> {
+        runs_of(id.as_str()).try_fold(0, |sealed_in, run| {
             let seal = records.milestone(run)?.and_then(|it| it.seal);
-            sealed_in = seal.map_or(sealed_in, |it| it.recoveries.max(sealed_in));
-        }
-        let given_up_in = decided.map_or(0, |it| it.recoveries).max(self.catalogue().upgraded_in());
-        Ok(if planted(Flaw::OldMarksCount) {
-            None
-        } else if marked_in < given_up_in {
-            Some(if self.defer_for_decision(id) { Outcome::Pending } else { Outcome::Superseded })
-        } else if marked_in < sealed_in {
-            // Its server keeps a marked copy that is released like this.
-            Some(Outcome::Expired)
-        } else {
-            // An ID may have two marked contents, of which the later was written while the earlier was away.
-            self.servers_with_marks_after(marked_in).next().map(|_| Outcome::Pending)
+            Ok(seal.map_or(sealed_in, |it| it.recoveries.max(sealed_in)))
         })
     }
 
+    /// Makes the ID's root doubtful if this reported copy may be of an earlier log.
+    pub(super) fn note_report(
+        &mut self,
+        (id, is_freed): (&ChunkId, bool),
+        trace: Trace,
+        records: &mut impl Records,
+    ) -> io::Result<()> {
+        let is_old = match trace {
+            _ if !self.runs_version_2() => true,
+            Trace::Superseded => true,
+            Trace::Marked(marked_in) if marked_in < self.recoveries() => true,
+            _ => !is_freed && records.get(id)?.is_none() && !self.lies_in_new_run(id, records)?,
+        };
+        if is_old { self.note_old(Scope::one(id.as_str()), records) } else { Ok(()) }
+    }
+
     /// The count of recoveries of the log whose catalogue this one has inherited.
-    fn last_log(&self) -> u16 {
+    pub(super) fn last_log(&self) -> u16 {
         self.catalogue().inherited.map_or(0, |(epoch, _)| epoch.recoveries)
-    }
-
-    /// Until it reports an older one, a server is taken to have marks of the last log.
-    pub(super) fn oldest_mark(&self, server: ServerId) -> u16 {
-        self.reports.oldest_marks.get(&server).copied().unwrap_or(self.last_log())
-    }
-
-    /// The servers that are not declared lost, and may yet report marks of a log with more recoveries.
-    pub(super) fn servers_with_marks_after(
-        &self,
-        recoveries: u16,
-    ) -> impl Iterator<Item = ServerId> {
-        let owing = self.servers_owing_marks().take_while(move |_| recoveries < self.last_log());
-        owing.filter(move |&it| self.oldest_mark(it) > recoveries && !self.is_declared_lost(it))
     }
 
     /// Settles a report on an ID that has no record, or only the `gap` that an earlier release has left.
@@ -150,16 +143,24 @@ impl StateMachine {
         records: &mut impl Records,
         notices: &mut Vec<Notice>,
     ) -> io::Result<Outcome> {
+        let copy = (claim.holder.server, claim.content);
         match trace {
-            Trace::Marked(_) => self.adopt((id, gap), claim, kind, records, notices),
+            Trace::Marked(_) | Trace::Superseded => {
+                self.adopt((id, gap), claim, kind, records, notices)
+            }
             _ if gap.is_some() => Ok(Outcome::Withheld),
             _ if self.doubts.is_settled(Scope::one(id.as_str()), self.recoveries(), records)? => {
                 let must_wait = self.defer_for_decision(&id)
                     || self.defer_for_order(id.as_str(), Subject::Stages);
                 Ok(if must_wait { Outcome::Pending } else { Outcome::Expired })
             }
+            // It is of a write that was under way when its server restarted, unless the run only looked new.
+            _ if self.runs_version_2() && self.lies_in_new_run(&id, records)? => {
+                self.version2.given_up.add(Scope::one(id.as_str()), copy);
+                Ok(Outcome::GivenUp)
+            }
             _ => {
-                self.doubts.withhold(&id, (claim.holder.server, claim.content));
+                self.doubts.withhold(&id, copy);
                 self.expire_overtaken_claims(&id, notices);
                 self.on_withheld_claim(id, claim, kind, records, notices)
             }
@@ -190,6 +191,14 @@ impl StateMachine {
                 || self.admits_unmarked(&id, claim.content.1, is_written, records)?)
         {
             self.adopt((id, None), claim, kind, records, notices)
+        } else if self.runs_version_2()
+            && self.has_heard_every_disk()
+            && self.doubts.is_given_up_for_good(&id)
+        {
+            self.keep_withheld_copies(Scope::one(id.as_str()));
+            self.doubts.forget_copy(&id, (server, claim.content));
+            self.end_doubts(Scope::one(id.as_str()), notices);
+            Ok(Outcome::Expired)
         } else if is_report || !is_written || copies.contains(&(server, claim.content)) {
             Ok(Outcome::Withheld)
         } else {
@@ -280,10 +289,14 @@ impl StateMachine {
         if self.recovery_stage() == RecoveryStage::Complete
             && self.is_gap_to_fill(&id, records.get(&id)?.is_some(), records)?
             && let Some(entry) = self.first_entry((Digest::of(&[]), 0), [], Evidence::Enough)
+            && (!self.runs_version_2()
+                || self.may_give_up(Scope::one(id.as_str()))
+                    && self.void_counts_for_filler(&id, records)?)
         {
             self.record_report((&id, None), entry, records, notices)?;
-            // The empty chunk is none of those that a seal has counted, so the run stays as short as it was.
+            // Only version 1 has counts left here. It raises them, and a successor with no table forgets that.
             add_to_seals_around(id.as_str(), 1, records)?;
+            self.keep_withheld_copies(Scope::one(id.as_str()));
             self.end_doubts(Scope::one(id.as_str()), notices);
             notices.push(Notice::Changed { id, condition: entry.condition(self.map()), entry });
         }

@@ -122,7 +122,15 @@ impl StateMachine {
         records: &mut impl Records,
         notices: &mut Vec<Notice>,
     ) -> io::Result<()> {
-        let recoveries = self.founding().map_or(0, |it| it.recoveries);
+        let (recoveries, target) = (self.recoveries(), &retirement.target);
+        // The seals around it have counted chunks of which nobody knows whether they lay here.
+        if self.runs_version_2()
+            && matches!(target, Retirable::Run(_))
+            && self.doubts(target.scope(), records)?
+        {
+            let outer = &target.name()[..target.name().len() - 1];
+            self.void_counts_around(outer, |_| true, records)?;
+        }
         let chunks = match self.catalogue.begun() {
             Some(_) if retirement.target.is_valid() => count_for(retirement, records)?,
             _ => None,
@@ -155,7 +163,7 @@ impl StateMachine {
         self.number_order(order, (recoveries, chunks), records);
         records.set_milestone(name, Milestone::of(order).with_seal(seal));
         if recoveries < self.recoveries() {
-            self.note_old_name(name, records)?;
+            self.note_old(target.scope(), records)?;
         }
         self.review_runs_around(name, records, notices)
     }

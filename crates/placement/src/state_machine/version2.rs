@@ -1,20 +1,29 @@
 //! The part of the state machine that only version 2 has.
 
-use chunkcast_wire::Version;
+use std::collections::BTreeMap;
+
+use chunkcast_wire::{Incarnation, ServerId, Version};
 use serde::{Deserialize, Serialize};
 
+use super::given_up::GivenUp;
+use super::old_marks::OldMarks;
 use super::{RunNotes, StateMachine};
 
 /// It keeps its default until version 2 is active, since only then is it saved.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Version2 {
     pub(super) run_notes: RunNotes,
+    pub(super) old_marks: OldMarks,
+    pub(super) given_up: GivenUp,
+    /// The incarnations of disks that an earlier log has listed with no name, each with its new one.
+    pub(super) unnamed_disks: BTreeMap<ServerId, Vec<(Incarnation, Incarnation)>>,
 }
 
 impl Version2 {
     pub(super) fn for_successor(self) -> Version2 {
-        let Version2 { run_notes } = self;
-        Version2 { run_notes }
+        // Every server registers and reports anew.
+        let Version2 { run_notes, old_marks, given_up: _, unnamed_disks: _ } = self;
+        Version2 { run_notes, old_marks: old_marks.for_successor(), ..Version2::default() }
     }
 }
 

@@ -43,6 +43,8 @@ impl Command {
         match self {
             Command::RunNote(_) => Version::SECOND,
             Command::Retire(it) if it.target.if_unused().is_some() => Version::SECOND,
+            Command::Catalogue(CatalogueCommand::Relieve(_))
+            | Command::Recover(RecoveryStep::GiveUpRivals(_)) => Version::SECOND,
             _ => Version::FIRST,
         }
     }

@@ -548,6 +548,8 @@ impl Copies {
     }
 
     pub fn on_outcome(&mut self, now: Time, number: u64, outcome: Outcome, jobs: &mut Jobs) {
+        let is_evicting = outcome == Outcome::Evicting;
+        let outcome = if is_evicting { Outcome::Pending } else { outcome };
         let Some(chunk) = self.claims.on_outcome(now, number, outcome) else { return };
         let crowded = self.table.len() > MAX_DAMAGED_REMEMBERED;
         let Some(copy) = self.table.get_mut(&chunk) else { return };
@@ -557,9 +559,13 @@ impl Copies {
                 self.table.remove(&chunk);
                 return;
             }
-            Outcome::Pending => {
+            Outcome::Pending | Outcome::Evicting => {
                 if let Phase::Claimed { counted } | Phase::Damaged { counted } = &mut copy.phase {
                     *counted = true;
+                }
+                if is_evicting {
+                    let mut tickets = std::mem::take(&mut copy.tickets);
+                    return self.tell_last(&mut tickets, Stage::Decided(Verdict::Retired));
                 }
                 self.reports.extend(copy.tickets.iter().map(|&ticket| (ticket, Stage::Counted)));
                 return;
@@ -586,12 +592,21 @@ impl Copies {
                 copy.phase = Phase::Noting { record, verdict: Verdict::Conflict };
                 return;
             }
-            Outcome::Withheld => {
-                let Chunk { id, size, digest } = &chunk;
-                tracing::warn!(%id, size, %digest, "keeping a copy that may never have been committed");
+            Outcome::GivenUp if self.may_discard => Stage::Failed(Refusal::Unavailable),
+            Outcome::Withheld | Outcome::GivenUp => {
+                // The log asks for a marked copy again.
+                if !matches!(copy.inherited, Some(Inherited::Marked(_) | Inherited::Superseded)) {
+                    let Chunk { id, size, digest } = &chunk;
+                    tracing::warn!(%id, size, %digest, "keeping a copy that may never have been committed");
+                }
                 let mut tickets = std::mem::take(&mut copy.tickets);
                 self.table.remove(&chunk);
-                return self.tell_last(&mut tickets, Stage::Failed(Refusal::Unavailable));
+                // A writer that is barred asks a voter why.
+                let stage = match outcome {
+                    Outcome::GivenUp => Stage::Decided(Verdict::Barred),
+                    _ => Stage::Failed(Refusal::Unavailable),
+                };
+                return self.tell_last(&mut tickets, stage);
             }
             Outcome::Surplus { placement } => Stage::Decided(Verdict::Found(placement)),
             Outcome::Conflict => Stage::Decided(Verdict::Conflict),

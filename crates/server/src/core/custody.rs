@@ -112,8 +112,8 @@ impl ServerCore {
         if scrub_reason == ScrubReason::Discard {
             self.custody.retirements.forget_unverified();
         }
-        if let ScrubReason::Report { .. } = scrub_reason {
-            self.on_marked_copies_settled();
+        if let ScrubReason::Report { expiries } = scrub_reason {
+            self.on_marked_copies_settled(expiries);
         }
         if scrub_reason.claims_every_copy() {
             self.copies.unexplained_before = 0;

@@ -71,7 +71,8 @@ impl ServerCore {
         let reclaim = self
             .session_manager
             .expiries_to_make_good()
-            .filter(|_| !awaits_report)
+            // Until it is listed, the server may yet hear that it owes one.
+            .filter(|_| !awaits_report && self.is_listed())
             .map(|expiries| ScrubReason::Reclaim { expiries });
         let damage = std::mem::replace(&mut self.healing.damage_seen, self.copies.damage_found);
         let urgent = (damage != self.healing.damage_seen).then_some(ScrubReason::Urgent);

@@ -49,9 +49,17 @@ impl LogBindings {
         let opened = (0..).zip(disks).filter_map(|(number, it)| Some((number, it.as_ref()?)));
         let log_binding =
             |disk: &Recovered| LogBinding { founding: founding_of(disk), ..disk.log_binding };
-        let saved =
-            |disk: &Recovered| Saved { log_binding: log_binding(disk), catalogue: disk.catalogue };
-        let saved = opened.map(|(number, it)| (number, saved(it))).collect();
+        let saved = |(number, disk): (DiskNumber, &Recovered)| {
+            // A copied folder has its original's name, and either would hide the loss of the other.
+            let is_twin = opened.clone().any(|(other_number, other)| {
+                other.catalogue.name == disk.catalogue.name
+                    && (other.mark, number) > (disk.mark, other_number)
+            });
+            let name = if is_twin { 0 } else { disk.catalogue.name };
+            let catalogue = CatalogueState { name, ..disk.catalogue };
+            (number, Saved { log_binding: log_binding(disk), catalogue })
+        };
+        let saved = opened.clone().map(saved).collect();
         let bound = || disks.iter().flatten().map(log_binding).filter(|it| it.founding.is_some());
         let founding = bound().filter_map(|it| it.founding).max();
         let reported =
@@ -90,8 +98,8 @@ impl LogBindings {
         self.founding().is_some_and(|founding| founding.recoveries > 0) && !self.wanted.reported
     }
 
-    pub fn set_reported(&mut self) {
-        self.wanted.reported = true;
+    pub fn set_reported(&mut self, reported: bool) {
+        self.wanted.reported = reported;
     }
 
     pub fn bind(&mut self, founding: Founding) {
@@ -165,11 +173,14 @@ impl LogBindings {
                 || saved.swept + MAX_UNSAVED_SWEPT <= log_binding.swept;
             let news = self.news.filter(|news| {
                 let length = catalogue.length_in(news.position.epoch).unwrap_or(0);
-                page.is_some() || catalogue.firm < news.firm_members.min(news.firm).min(length)
+                page.is_some()
+                    || catalogue.name == 0 && length > 0
+                    || catalogue.firm < news.firm_members.min(news.firm).min(length)
             });
             let part = news.map(|CatalogueNews { begun, firm, .. }| {
                 let (first, entries) = page.clone().unwrap_or_default();
-                CataloguePart { name: draw_name(self.seed, disk), first, entries, begun, firm }
+                let (name, renames) = (draw_name(self.seed, disk), catalogue.name == 0);
+                CataloguePart { name, renames, first, entries, begun, firm }
             });
             if lags || part.is_some() {
                 self.saving.insert(disk, log_binding);
@@ -185,7 +196,11 @@ impl LogBindings {
     /// `catalogue` is `None` if the job has failed.
     pub fn on_saved(&mut self, now: Time, disk: DiskNumber, catalogue: Option<CatalogueState>) {
         match (self.saving.remove(&disk), self.saved.get_mut(&disk), catalogue) {
-            (Some(log_binding), Some(saved), Some(catalogue)) => {
+            (Some(log_binding), Some(saved), Some(mut catalogue)) => {
+                // A twin shows its old name until a job has renamed it.
+                if saved.catalogue.name == 0 && catalogue.name != draw_name(self.seed, disk) {
+                    catalogue.name = 0;
+                }
                 *saved = Saved { log_binding, catalogue }
             }
             (Some(_), Some(_), None) => self.retry_at = now + RETRY_AFTER,

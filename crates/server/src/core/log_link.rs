@@ -87,6 +87,7 @@ impl ServerCore {
             Message::WentBack { number } => self.on_went_back(number),
             Message::Sites(page) => self.on_sites(page),
             Message::SearchRuns(runs) => self.search_runs(runs),
+            Message::ReportOwed { session } => self.on_report_owed(session),
             Message::ReportTaken => self.on_report_taken(),
             Message::ShowReceipts(ids) => self.look_up_receipts(ids),
             Message::Rebuild(records) => self.healing.rebuilder.advise(now, records),

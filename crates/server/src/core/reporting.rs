@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use chunkcast_store::{Done, Failure, Job};
 use chunkcast_wire::timeouts::REPEAT_RECOVERY_PROGRESS;
 use chunkcast_wire::{
-    ChunkId, Founding, Message, NetOut, Record, Run, ServerId, ServerSites, StreamId, Time,
+    ChunkId, Founding, Message, NetOut, Record, Run, ServerId, ServerSites, Session, StreamId, Time,
 };
 
 use super::ServerCore;
@@ -23,8 +23,10 @@ const MAX_OPEN_PROOFS: usize = 256;
 
 #[derive(Default)]
 pub struct Reporting {
-    /// Whether a walk has settled every marked copy with the present log.
-    marked_are_settled: bool,
+    /// The count of session expiries at the start of the last walk that has settled every marked copy with
+    /// the present log, and the least that the log takes.
+    settled_after: Option<u32>,
+    owed_after: u32,
     send_at: Time,
     open_proofs: usize,
     pub run_search: RunSearch,
@@ -35,6 +37,10 @@ pub struct Reporting {
 }
 
 impl Reporting {
+    fn marked_are_settled(&self) -> bool {
+        self.settled_after >= Some(self.owed_after)
+    }
+
     /// Returns whether any store lies elsewhere now. Sessions rise across recoveries too.
     pub fn remember_sites(&mut self, page: Vec<ServerSites>) -> bool {
         let mut has_news = false;
@@ -73,14 +79,14 @@ impl ServerCore {
     /// Call when the server starts or changes to a log, before it claims anything there.
     pub(super) fn begin_report_if_owed(&mut self) {
         if self.custody.log_bindings.owes_report() {
-            self.reporting.marked_are_settled = false;
+            (self.reporting.settled_after, self.reporting.owed_after) = (None, 0);
             self.healing.scrubber.abandon_walk();
             self.copies.begin_report(&mut self.jobs);
         }
     }
 
     pub(super) fn owes_marked_copies(&self) -> bool {
-        self.custody.log_bindings.owes_report() && !self.reporting.marked_are_settled
+        self.custody.log_bindings.owes_report() && !self.reporting.marked_are_settled()
     }
 
     /// The walk that the log is waiting for, if any.
@@ -92,8 +98,18 @@ impl ServerCore {
             .map(|expiries| ScrubReason::Report { expiries })
     }
 
-    pub(super) fn on_marked_copies_settled(&mut self) {
-        self.reporting.marked_are_settled = true;
+    pub(super) fn on_marked_copies_settled(&mut self, expiries: u32) {
+        self.reporting.settled_after = Some(expiries);
+    }
+
+    /// If the server has reported before, the log knows its unmarked copies, so only the walk is repeated.
+    pub(super) fn on_report_owed(&mut self, session: Session) {
+        if self.session_manager.session() == Some(session)
+            && let Some(expiries) = self.session_manager.expiries()
+        {
+            self.reporting.owed_after = expiries;
+            self.custody.log_bindings.set_reported(false);
+        }
     }
 
     /// Until its report is taken, the server keeps an earlier log's site that the successor's lacks
@@ -135,8 +151,9 @@ impl ServerCore {
     }
 
     pub(super) fn is_report_due(&self, now: Time) -> bool {
-        let Reporting { marked_are_settled, send_at, .. } = self.reporting;
-        self.custody.log_bindings.owes_report() && marked_are_settled && now >= send_at
+        self.custody.log_bindings.owes_report()
+            && self.reporting.marked_are_settled()
+            && now >= self.reporting.send_at
     }
 
     pub(super) fn search_runs(&mut self, runs: Vec<Run>) {
@@ -172,9 +189,9 @@ impl ServerCore {
     }
 
     pub(super) fn on_report_taken(&mut self) {
-        if self.custody.log_bindings.owes_report() && self.reporting.marked_are_settled {
+        if self.custody.log_bindings.owes_report() && self.reporting.marked_are_settled() {
             tracing::info!("every copy is reported to the successor log");
-            self.custody.log_bindings.set_reported();
+            self.custody.log_bindings.set_reported(true);
             self.copies.end_report();
         }
     }

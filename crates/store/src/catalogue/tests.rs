@@ -23,7 +23,7 @@ fn entry(number: u64) -> CatalogueEntry {
 
 fn part(numbers: Range<u64>, begun: u64) -> CataloguePart {
     let entries = numbers.clone().map(entry).collect();
-    CataloguePart { name: 7, first: numbers.start, entries, begun, firm: 0 }
+    CataloguePart { name: 7, renames: false, first: numbers.start, entries, begun, firm: 0 }
 }
 
 fn save(

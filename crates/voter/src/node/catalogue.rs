@@ -22,6 +22,9 @@ impl VoterCore {
         let state_machine = &self.applier.state_machine;
         if let Some(news) = state_machine.catalogue_news(server) {
             self.connections.update_position(server, state_machine);
+            if let Some(session) = state_machine.session_that_owes_marks(server) {
+                self.connections.tell(server, Message::ReportOwed { session }, net);
+            }
             self.connections.tell(server, Message::Catalogue(news), net);
         }
     }

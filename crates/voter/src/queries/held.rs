@@ -1,6 +1,6 @@
 //! Replies that rest on entries of the catalogue which are not firm yet.
 
-use chunkcast_placement::{StateMachine, Subject};
+use chunkcast_placement::{StateMachine, Subject, name_of_group};
 use chunkcast_wire::{GroupRequest, Refusal, Reply, Request, Time, codec, timeouts};
 
 use super::Asker;
@@ -86,14 +86,15 @@ pub(crate) fn entries_needed(state_machine: &StateMachine, request: &Request) ->
     unless_firm(state_machine, name, subject)
 }
 
-/// A worker that has joined goes on while other groups are founded.
+/// A worker waits for no other group, and once it has joined, not for its own either.
 pub(crate) fn entries_needed_by_group(state_machine: &StateMachine, request: &GroupRequest) -> u64 {
+    let by_run = unless_firm(state_machine, request.prefix(), Subject::Chunks);
     let has_joined = request.turn().is_some_and(|(_, turn)| turn.number > 0);
-    unless_firm(
-        state_machine,
-        request.prefix(),
-        if has_joined { Subject::Chunks } else { Subject::Groups },
-    )
+    by_run.max(match request.group() {
+        _ if has_joined => 0,
+        Some(group) => unless_firm(state_machine, &name_of_group(group), Subject::Groups),
+        None => unless_firm(state_machine, request.prefix(), Subject::Groups),
+    })
 }
 
 fn unless_firm(state_machine: &StateMachine, name: &str, subject: Subject) -> u64 {

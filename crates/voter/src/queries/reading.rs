@@ -115,7 +115,7 @@ impl QueryBatch {
 
 fn ids_of(request: &Request) -> &[ChunkId] {
     match request {
-        Request::Locate(id) => std::slice::from_ref(id),
+        Request::Locate(id) | Request::WhyBarred(Chunk { id, .. }) => std::slice::from_ref(id),
         Request::Lookup(ids) => &ids[..ids.len().min(MAX_LOOKUP_IDS)],
         _ => &[],
     }
@@ -229,6 +229,14 @@ fn look_up(
         Request::Locate(id) => match locate(knowledge, records, id)? {
             Reply::Located(None) | Reply::Refused(Refusal::Doubtful)
                 if let Some(it) = fuller_archive(knowledge, records, id.as_str())? =>
+            {
+                Reply::Evicted(Box::new(it))
+            }
+            reply => reply,
+        },
+        Request::WhyBarred(chunk) => match why_barred(knowledge, records, chunk)? {
+            Reply::Barred(_)
+                if let Some(it) = fuller_archive(knowledge, records, chunk.id.as_str())? =>
             {
                 Reply::Evicted(Box::new(it))
             }
@@ -389,10 +397,11 @@ fn fuller_archive(
         return Ok(None);
     }
     let Some(archive) = records.archive_around(id)? else { return Ok(None) };
-    if knowledge.lies_in_short_run(id) {
-        return Ok(Some(archive));
-    } else if knowledge.refusal(Ids::one(id), records)?.is_some() {
+    // A chunk that was given up may have come back after the archive was made, and be missing again.
+    if !knowledge.lies_in_counted_run(id) && knowledge.refusal(Ids::one(id), records)?.is_some() {
         return Ok(None);
+    } else if knowledge.lies_in_short_run(id) {
+        return Ok(Some(archive));
     }
     // The seals of earlier releases have no count.
     let now = records.totals(&Retirable::Run(archive.run.clone()))?;

@@ -16,6 +16,11 @@ pub struct ListedDisk {
 }
 
 impl ListedDisk {
+    /// What an order that gives the disk up calls it, from version 2 on.
+    pub fn name_or_incarnation(&self) -> DiskName {
+        if self.name == 0 { self.incarnation.into() } else { self.name }
+    }
+
     /// Whether `disk` is this listed one. A disk that was listed with no name goes by its incarnation.
     pub fn is(&self, disk: &ListedDisk) -> bool {
         match self.name {
@@ -30,19 +35,26 @@ impl ListedDisk {
 pub struct Listing {
     pub location: Location,
     pub draining: bool,
-    /// The disks that may take copies. The server is an elector if it has any.
+    /// The disks that may take or hold copies.
     pub disks: Vec<ListedDisk>,
     /// The disks that have failed, were wiped, went back or were given up, and may have had a chunk's last
     /// copy. The leader strikes them off.
     pub missing: Vec<ListedDisk>,
     /// These disks are lost for ever, and are admitted only after they are wiped.
     pub barred: Vec<ListedDisk>,
+    /// The server is draining and has given up its vote. It is encoded as the kind of [`Fact`](super::Fact).
+    #[serde(skip)]
+    pub is_relieved: bool,
 }
 
 impl Listing {
     pub fn empty(location: Location) -> Listing {
         let (disks, missing, barred) = Default::default();
-        Listing { location, draining: false, disks, missing, barred }
+        Listing { location, draining: false, disks, missing, barred, is_relieved: false }
+    }
+
+    pub fn is_elector(&self) -> bool {
+        !self.disks.is_empty() && !self.is_relieved
     }
 
     /// Whether no disk of this server can hide a chunk.
@@ -75,7 +87,7 @@ impl Roster {
     }
 
     pub fn electors(&self) -> impl Iterator<Item = &Listing> {
-        self.listings().filter(|it| !it.disks.is_empty())
+        self.listings().filter(|it| it.is_elector())
     }
 
     /// Whether `votes` holds for more than half of the electors.

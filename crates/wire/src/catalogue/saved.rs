@@ -83,11 +83,7 @@ impl SavedCatalogue {
     /// The members after the last entry.
     pub fn roster(&self) -> Roster {
         let mut roster = Roster::default();
-        for entry in self.entries.values() {
-            if let Fact::Listing(listing) = &entry.fact {
-                roster.list(listing.clone());
-            }
-        }
+        self.entries.values().filter_map(|it| it.fact.listing()).for_each(|it| roster.list(it));
         roster
     }
 
@@ -99,11 +95,11 @@ impl SavedCatalogue {
         let from = first.map(number_of).max(shrunk.map(number_of)).unwrap_or(0).max(self.firm);
         let mut roster = Roster::default();
         for (&number, entry) in &self.entries {
-            if let Fact::Listing(listing) = &entry.fact {
+            if let Some(listing) = entry.fact.listing() {
                 if number >= from && !test(&roster) {
                     return false;
                 }
-                roster.list(listing.clone());
+                roster.list(listing);
             }
         }
         test(&roster)
@@ -125,10 +121,11 @@ impl SavedCatalogue {
         let mut spent = Vec::new();
         for (&number, CatalogueEntry { fact, .. }) in self.entries.range(..self.firm).rev() {
             let is_spent = match fact {
-                Fact::Listing(it) => !listed.insert(it.location.server),
+                Fact::Listing(it) | Fact::Relieved(it) => !listed.insert(it.location.server),
                 Fact::Group(name, _) => {
                     !groups.insert(name) || is_covered(name.run.prefix(), &retired)
                 }
+                Fact::Uncounted(run) => is_covered(run.prefix(), &retired),
                 // A count may be owed to a seal around the run that covers it.
                 Fact::Order { order, chunks: Some(_) } if order.target.stage().is_freed() => false,
                 Fact::Order { order, .. } => {

@@ -4,6 +4,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use chunkcast_wire::Chunk;
 use chunkcast_workload::Host;
 
 use super::calls::{Asked, TIMEOUT};
@@ -20,13 +21,13 @@ impl Story {
         self.mend();
         self.wait(SETTLES_WITHIN);
         let ladder = [(false, false), (false, true), (true, true)];
-        let mut works = self.takes_writes_and_orders(0);
-        for (step, (force, has_authority)) in (1..).zip(ladder) {
+        let mut works = self.takes_writes_and_orders();
+        for (force, has_authority) in ladder {
             if !works {
                 self.empty_barred_servers();
                 let lost = self.absent_disks();
                 self.run_recover(Orders { lost, force, has_authority, ..Orders::default() });
-                works = self.takes_writes_and_orders(step);
+                works = self.takes_writes_and_orders();
                 self.lists_added_servers |= !works;
             }
         }
@@ -34,8 +35,12 @@ impl Story {
             let why = format!("no `recover` brings the cluster back: {:?}", self.last_attempt);
             return self.record.failures.push(why);
         }
+        (0..3).for_each(|_| self.finish_upgrade());
+        if self.is_upgrading {
+            return self.record.failures.push("the upgrade cannot be finished".into());
+        }
         self.wait(SETTLES_WITHIN);
-        self.read_survivors();
+        self.read_survivors(false);
         let lost = self.absent_disks();
         self.look_up_all();
         if !self.unanswered(Asked::Locate).is_empty() {
@@ -44,19 +49,21 @@ impl Story {
         for id in self.unanswered(Asked::Locate) {
             self.record.failures.push(format!("{id} has no answer after `--reopen`"));
         }
+        self.read_survivors(true);
     }
 
     fn has_answered(&self, from: usize, name: &str) -> impl Iterator<Item = Fact> {
         self.record.told[from..].iter().filter(move |it| it.name == name).map(|it| it.fact)
     }
 
-    fn await_answers(&mut self) {
+    pub(super) fn await_answers(&mut self) {
         self.wait_until(2 * TIMEOUT, |story| story.calls.are_answered());
     }
 
-    fn takes_writes_and_orders(&mut self, step: usize) -> bool {
+    pub(super) fn takes_writes_and_orders(&mut self) -> bool {
         [NEAR, Host::Conductor].into_iter().for_each(|it| self.restart_client(it));
-        let run = format!("{step}-{LAST_RUN}");
+        let run = format!("{}-{LAST_RUN}", self.trial_runs);
+        self.trial_runs += 1;
         (0..5).any(|_| {
             let from = self.record.told.len();
             self.put(NEAR, format!("{run}0"), 0);
@@ -74,17 +81,37 @@ impl Story {
         self.calls.ids().filter(|id| self.has_answered(from, id).next().is_none()).collect()
     }
 
-    /// A mark may be too old only if the run was decided, or wholly lost.
-    fn read_survivors(&mut self) {
+    /// Until `is_decided`, the mark of an ID that was freed may wait for a missing disk.
+    fn read_survivors(&mut self, is_decided: bool) {
+        self.look_up_all();
         let disks = self.world.machines.iter().flat_map(|machine| &machine.chunks);
         let marked =
             disks.flat_map(|disk| disk.copies()).filter(|it| it.noted.is_some() && it.sound);
+        let has_rival = |chunk: &Chunk| {
+            let mut told = self.record.told.iter().rev().filter(|it| it.name == chunk.id.as_str());
+            let recorded = told.find(|it| matches!(it.fact, Fact::Recorded(_) | Fact::Absent));
+            recorded.is_some_and(|it| matches!(it.fact, Fact::Recorded(own) if own != chunk.digest))
+        };
+        let marked = marked.filter(|it| !has_rival(&it.chunk));
         let marked = BTreeSet::from_iter(marked.map(|it| it.chunk.id.to_string()));
-        for id in self.unanswered(Asked::Get) {
-            let is_current = self.record.excuses_of(&id).all(|it| it.cause == Cause::LostOrders);
-            if marked.contains(&id) && is_current {
+        let from = self.record.told.len();
+        let unanswered = self.unanswered(Asked::Get);
+        for id in self.calls.ids().filter(|id| marked.contains(id)) {
+            let was_freed = self.record.excuses_of(&id).any(|it| it.cause != Cause::LostOrders);
+            let may_wait = !is_decided && was_freed && self.lacks_a_disk();
+            if self.has_answered(from, &id).any(|it| it == Fact::Absent)
+                || unanswered.contains(&id) && !may_wait
+            {
                 self.record.failures.push(format!("{id} cannot be read, though a disk has it"));
             }
         }
+    }
+
+    fn lacks_a_disk(&self) -> bool {
+        let mut logs = self.world.voters().map(|(_, it)| it.state_machine().custody_status());
+        logs.any(|it| {
+            !it.catalogue.missing_disks.is_empty()
+                || it.recovery.is_some_and(|it| !it.lost.is_empty())
+        })
     }
 }

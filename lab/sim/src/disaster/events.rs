@@ -14,11 +14,12 @@ use rand::seq::IteratorRandom;
 
 use super::calls::Asked;
 use super::judge::Order;
+use super::upkeep::Upkeep;
 use super::{FAR, NEAR, Story, one_of};
 use crate::chunk_disk::ChunkSnapshot;
 
 const CUT: FaultId = FaultId(0);
-const MAX_SERVERS: usize = 14;
+pub const MAX_SERVERS: usize = 14;
 /// With no disk left there is nothing to recover.
 const MIN_WHOLE_SERVERS: usize = 2;
 /// Three stores that go back together can take every trace of a chunk with them.
@@ -51,6 +52,7 @@ pub enum Event {
     Decide,
     NewClients,
     Calm,
+    KeepUp(Upkeep),
 }
 
 pub struct Backup {
@@ -61,7 +63,7 @@ pub struct Backup {
 
 impl Event {
     /// Each seed has some kinds often and others never, which finds far more than one mix does.
-    pub fn draw_mix(dice: &mut SmallRng) -> Vec<Event> {
+    pub fn draw_mix(dice: &mut SmallRng, has_upkeep: bool) -> Vec<Event> {
         use Event::*;
         let rare = [
             Order,
@@ -83,7 +85,10 @@ impl Event {
             Calm,
         ];
         let mut mix = vec![Work, Work, Work, Work, Work, Work, Order, Recover, Recover, Mend];
-        rare.into_iter().for_each(|it| mix.extend(vec![it; one_of(dice, &[0, 0, 1, 2])]));
+        let upkeep = Upkeep::ALL.map(KeepUp).into_iter().filter(|_| has_upkeep);
+        rare.into_iter()
+            .chain(upkeep)
+            .for_each(|it| mix.extend(vec![it; one_of(dice, &[0, 0, 1, 2])]));
         mix
     }
 }
@@ -134,12 +139,13 @@ impl Story {
                 self.decide(prefix);
             }
             Event::NewClients => [NEAR, FAR].into_iter().for_each(|it| self.restart_client(it)),
+            Event::KeepUp(upkeep) => self.keep_up(upkeep),
             Event::Calm => self.wait(Duration::from_secs(5)),
         }
     }
 
     /// Up to so many servers, and as often as not those with seats first.
-    fn victims(&mut self, most: usize) -> BTreeSet<u16> {
+    pub(super) fn victims(&mut self, most: usize) -> BTreeSet<u16> {
         let count = self.dice.random_range(1..=most);
         let voters = Vec::from_iter(self.world.voters().map(|(number, _)| number));
         let prefers_voters = self.dice.random::<bool>() && voters.len() >= count;
@@ -212,7 +218,7 @@ impl Story {
         }
     }
 
-    fn stop(&mut self, servers: &BTreeSet<u16>) {
+    pub(super) fn stop(&mut self, servers: &BTreeSet<u16>) {
         let kind = one_of(&mut self.dice, &[FaultKind::Kill, FaultKind::PowerLoss]);
         self.say(format_args!("{kind} of {servers:?}"));
         servers.iter().for_each(|&it| self.halt(it, kind));
@@ -224,7 +230,10 @@ impl Story {
         }
     }
 
-    fn start(&mut self, server: u16) {
+    pub(super) fn start(&mut self, server: u16) {
+        if self.taken_away.contains(&server) {
+            return;
+        }
         let (now, place) = (self.world.now, self.world.place(Host::Server(server)));
         self.world.network.power_on(now, place);
         self.world.machine(server).up = true;
@@ -254,7 +263,11 @@ impl Story {
     }
 
     /// Changes a server's folders while it is stopped.
-    fn with_stopped(&mut self, server: u16, change: impl FnOnce(&mut crate::machine::Machine)) {
+    pub(super) fn with_stopped(
+        &mut self,
+        server: u16,
+        change: impl FnOnce(&mut crate::machine::Machine),
+    ) {
         let was_up = self.world.machine(server).up;
         self.halt(server, FaultKind::Kill);
         change(self.world.machine(server));
@@ -263,16 +276,20 @@ impl Story {
         }
     }
 
-    fn lose_voter(&mut self, server: u16) {
+    pub(super) fn lose_voter(&mut self, server: u16) {
         self.with_stopped(server, |machine| machine.voter_folder.wipe());
     }
 
-    /// A server with several disks may keep some. While a backup is back, nothing is lost that may
-    /// be the last to know better.
-    fn lose_disks(&mut self, server: u16) {
+    /// While a backup is back, nothing is lost that may be the last to know better.
+    pub(super) fn may_lose_disks_of(&mut self, server: u16) -> bool {
         let absent = [self.absent_disks(), self.barred.clone()].concat();
         let is_whole = |&it: &u16| it != server && absent.iter().all(|lost| lost.server.0 != it);
-        if self.is_restoring || self.servers().filter(is_whole).count() < MIN_WHOLE_SERVERS {
+        !self.is_restoring && self.servers().filter(is_whole).count() >= MIN_WHOLE_SERVERS
+    }
+
+    /// A server with several disks may keep some.
+    fn lose_disks(&mut self, server: u16) {
+        if !self.may_lose_disks_of(server) {
             return self.stop(&BTreeSet::from([server]));
         }
         let disks = self.world.machine(server).chunks.len();

@@ -122,10 +122,6 @@ impl Record {
         first.map_or(clients_log, |it| it.max(clients_log))
     }
 
-    pub fn last_shown(&self, id: &str) -> Option<Digest> {
-        self.told.iter().rev().filter(|it| it.name == id).find_map(|it| it.fact.content())
-    }
-
     pub fn was_ordered(&self, order: Order, id: &str) -> bool {
         self.ordered.iter().any(|(own, run)| *own == order && id.starts_with(run))
     }
@@ -203,7 +199,11 @@ impl Record {
                         && first.log <= it.log
                         && it.log <= then.log
                 };
-                let has_grown = first.returned < *offered || self.told.iter().any(was_absent);
+                // A chunk that was given up may come back.
+                let may_return =
+                    self.excuses_of(&then.name).any(|it| it.cause != Cause::LostOrders);
+                let has_grown =
+                    first.returned < *offered || !may_return && self.told.iter().any(was_absent);
                 has_grown.then(|| (Breach::OrderUndone as _, orders_may_be_lost()))
             }
             _ => None,

@@ -1,7 +1,6 @@
 //! The operator, who runs `recover` and may be wrong about which servers are gone.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::RangeInclusive;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -264,9 +263,6 @@ impl Story {
         }
         excuses.extend(wholly_lost.into_iter().map(|run| (Cause::WhollyLost, run)));
         let decided = [orders.adopt, orders.reopen].concat();
-        if !decided.is_empty() {
-            self.give_up_records(&decided, &orders.lost, &logs);
-        }
         excuses.extend(decided.into_iter().map(|it| (Cause::Decision, it)));
         let absent = orders.lost.iter().map(|it| it.server.0).chain(self.gone_back.iter().copied());
         let founders = usize::from(self.world.workload.cluster.servers);
@@ -325,18 +321,5 @@ impl Story {
             runs.retain(|run| !kept.iter().any(|(id, _)| id.starts_with(run)));
         }
         runs
-    }
-
-    /// A decision also gives up the chunks of which only a table knows. The next log may lack them.
-    fn give_up_records(&mut self, prefixes: &[String], lost: &[Loss], logs: &RangeInclusive<Log>) {
-        let kept = self.chunks_beside(lost);
-        let is_given_up = |id: &String| {
-            prefixes.iter().any(|it| id.starts_with(it))
-                && self.record.last_shown(id).is_some_and(|it| !kept.contains(&(id.clone(), it)))
-        };
-        let ids = Vec::from_iter(self.calls.ids().filter(is_given_up));
-        let logs = logs.start() + 1..=logs.end() + 1;
-        let excuse = |prefix| Excuse { cause: Cause::Decision, prefix, logs: logs.clone() };
-        self.record.excuses.extend(ids.into_iter().map(excuse));
     }
 }

@@ -10,7 +10,7 @@ const REACHES: [Reach; 3] = [Reach::One, Reach::Flat, Reach::Deep];
 
 /// It has one map of prefixes for each [`Reach`].
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(super) struct ScopeMap<V>([BTreeMap<String, V>; 3]);
+pub(crate) struct ScopeMap<V>([BTreeMap<String, V>; 3]);
 
 impl<V> Default for ScopeMap<V> {
     fn default() -> Self {

@@ -5,6 +5,9 @@ use chunkcast_wire::*;
 use crate::state_machine::opening::Edition;
 use crate::{CatalogueCommand, Command, MemoryRecords, Notice, Records, StateMachine};
 
+mod late_copies;
+mod members;
+
 const SERVERS: u16 = 8;
 const ALL: Range<u16> = 0..SERVERS;
 const UNMARKED: ClaimKind = ClaimKind::Inherited { marked: None, damaged: false };
@@ -78,8 +81,14 @@ impl Records for Keeping<'_> {
 impl Log {
     /// A first log that has these chunks, whose bytes are their IDs.
     fn with(ids: &[&str]) -> Log {
+        Log::in_version(Version::SECOND, ids)
+    }
+
+    fn in_version(version: Version, ids: &[&str]) -> Log {
         let mut log = Log::without_a_catalogue();
-        log.begin_catalogue();
+        log.apply(Command::Catalogue(CatalogueCommand::BeginIn(version)));
+        log.sync();
+        assert_eq!(log.state_machine.active_version(), version);
         ids.iter().for_each(|id| assert!(matches!(log.put(id, id), Outcome::Holder { .. })));
         log
     }
@@ -152,9 +161,13 @@ impl Log {
         for server in servers {
             let (location, log) = (location(server), &self.state_machine);
             let replaces = log.counter_base().max(log.session(location.server).0);
-            let mark = Mark { session: log.recoveries().into(), writes: 0 };
-            let disks = vec![Some(DiskState { incarnation: log.recoveries().into(), mark })];
-            self.apply(Command::Register(Registration { location, nonce: 1, replaces, disks }));
+            let known = log.map().members[&location.server].incarnations.of(0);
+            let session = if known.is_some() { replaces } else { log.recoveries().into() };
+            let mark = Mark { session, writes: 0 };
+            let incarnation = known.unwrap_or(log.recoveries().into());
+            let disks = vec![Some(DiskState { incarnation, mark })];
+            let registration = Registration { location, nonce: 1, replaces, disks };
+            self.apply(Command::RegisterBuild(registration, Vec::new(), Build::own()));
             self.running.push(server);
         }
         self.sync();
@@ -313,7 +326,7 @@ fn a_sealed_run_is_known_when_it_has_its_count_and_never_before() {
 
 #[test]
 fn a_decision_counts_once_it_is_firm_and_the_newest_one_counts() {
-    let mut log = Log::with(&["run/0", "run/1"]).after_a_loss(&["run/0"]);
+    let mut log = Log::in_version(Version::FIRST, &["run/0", "run/1"]).after_a_loss(&["run/0"]);
     log.propose("run/", true);
     assert!(!log.denies("run/1") && log.put("run/1", "other") == Outcome::Pending);
     log.sync();
@@ -350,8 +363,8 @@ fn no_decision_is_taken_while_a_server_reports_or_after_it_has_brought_more() {
 }
 
 #[test]
-fn a_run_that_was_sealed_after_a_recovery_never_grows() {
-    let mut log = Log::with(&["run/old"]).after_a_loss(&[]);
+fn in_version_1_a_run_that_was_sealed_after_a_recovery_never_grows() {
+    let mut log = Log::in_version(Version::FIRST, &["run/old"]).after_a_loss(&[]);
     log.put("run/new", "");
     log.order(seal("run"));
     log.start(5..6);
@@ -360,8 +373,8 @@ fn a_run_that_was_sealed_after_a_recovery_never_grows() {
 }
 
 #[test]
-fn an_older_mark_waits_for_every_server_that_may_have_a_newer_one() {
-    let mut log = Log::with(&["run/0"]).after_a_loss(&[]);
+fn in_version_1_an_older_mark_waits_for_every_server_that_may_have_a_newer_one() {
+    let mut log = Log::in_version(Version::FIRST, &["run/0"]).after_a_loss(&[]);
     log.put("run/0", "later");
     let mut log = log.succeed(ALL, 1, false);
     assert_eq!(log.claim(7, "run/0", "run/0", marked(0)), Outcome::Pending);
@@ -403,7 +416,9 @@ fn an_unmarked_copy_counts_only_if_every_disk_has_reported_and_nothing_can_have_
     log.decide("run/", false);
     let leftovers = [3, 4, 5].map(|at| log.claim(at, "run/rivals", "a", ClaimKind::Leftover));
     assert!(
-        leftovers == [Outcome::Expired; 3] && log.denies("run/rivals") && log.doubts().is_empty()
+        leftovers == [Outcome::GivenUp, Outcome::Expired, Outcome::Expired]
+            && log.denies("run/rivals")
+            && log.doubts().is_empty()
     );
 }
 
@@ -496,9 +511,18 @@ fn an_empty_chunk_does_not_count_as_one_that_a_sealed_run_has_lost() {
     log.order(seal("run"));
     let mut log = log.after_a_loss(&["run/1", "run/3"]);
     // A writer has left the first gap, and the second is a lost pack.
-    log.step(RecoveryStep::FillGaps(["run/0", "run/2"].map(|it| it.parse().unwrap()).into()));
+    let fill = RecoveryStep::FillGaps(["run/0", "run/2"].map(|it| it.parse().unwrap()).into());
+    log.step(fill.clone());
+    assert!(!log.has("run/0", ""), "the count must be void first");
+    log.sync();
+    log.step(fill);
     assert!(log.has("run/0", "") && log.has("run/2", ""), "the packs behind it would be hidden");
     assert!(!log.denies("run/4"), "nobody has decided");
+
+    let mut log = log.succeed(0..5, 1, false);
+    log.report_marked(0, &["run/0", "run/1", "run/2"]);
+    log.finish_reports(0..5);
+    assert!(!log.denies("run/3"), "the two fillers make up the count");
 }
 
 #[test]
@@ -551,7 +575,7 @@ fn an_id_that_is_withheld_beyond_the_list_stays_doubtful_until_a_decision() {
     assert_eq!(log.claim(4, "run/0", "first", ClaimKind::Leftover), Outcome::Withheld);
     assert!(!log.denies("run/0") && log.put("run/0", "other") == DOUBTFUL);
     log.decide("run/", false);
-    assert_eq!(log.claim(4, "run/0", "first", ClaimKind::Leftover), Outcome::Expired);
+    assert_eq!(log.claim(4, "run/0", "first", ClaimKind::Leftover), Outcome::GivenUp);
     assert!(log.denies("run/0") && !log.denies("full/0"));
 }
 
@@ -593,9 +617,9 @@ fn a_sealed_run_gets_its_unmarked_chunks_back_only_if_its_count_leaves_no_choice
 fn a_successor_keeps_the_active_version() {
     use chunkcast_wire::{Build, Version};
     for keeps_table in [false, true] {
-        let (mut log, next) = (Log::with(&[]), Version(2));
+        let (mut log, next) = (Log::with(&[]), Version(3));
         log.apply(Command::Activate(next));
-        assert_eq!(log.state_machine.active_version(), Version::FIRST, "no build is known");
+        assert_eq!(log.state_machine.active_version(), Version::SECOND, "no build has it");
         for server in ALL {
             let replaces = log.state_machine.session(ServerId(server)).0;
             let disks = vec![Some(DiskState::default())];
