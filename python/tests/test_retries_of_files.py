@@ -22,7 +22,8 @@ def s3(cluster):
 def test_a_retry_gets_a_chunks_answer_by_every_route(s3, cluster, run, tmp_path, stage, size):
     at, content = {"Bucket": run, "Key": "movie"}, os.urandom(size)
     other = content[:-1] + bytes([content[-1] ^ 1])
-    s3.complete_multipart_upload(**upload_parts(s3, at, content[:100], content[100:]))
+    first = upload_parts(s3, at, content[:100], content[100:], Metadata={"a": "b"})
+    s3.complete_multipart_upload(**first)
     if stage == "full":
         cluster.command("quota", "set", run, "--bytes", size)
     elif stage == "sealed":

@@ -261,23 +261,24 @@ def test_parts_that_wait_for_their_completion_take_no_memory(cluster, run):
         assert f"chunkcast_s3_stored_bytes_total {MIB}\n".encode() in sheet
 
 
+ENDLESS_FORM = (
+    b"POST /run HTTP/1.1\r\nHost: x\r\nContent-Type: multipart/form-data; boundary=x\r\n"
+    b"Content-Length: 9999\r\n\r\n--x"
+)
+
+
 def test_strangers_cannot_lock_the_gateway(cluster, run):
-    form = b"Content-Type: multipart/form-data; boundary=x\r\nContent-Length: 9999\r\n\r\n--x"
     with gateway(cluster) as url, ExitStack() as stack:
         address = urlsplit(url).hostname, urlsplit(url).port
         strangers = [stack.enter_context(socket.create_connection(address)) for _ in range(1100)]
         for stranger in strangers[-3:]:
-            stranger.sendall(b"POST /run HTTP/1.1\r\nHost: x\r\n" + form)
-        answered = selectors.DefaultSelector()
-        for stranger in strangers[-3:]:
-            answered.register(stranger, selectors.EVENT_READ)
-        assert answered.select(20)[0][0].fileobj.recv(12) == b"HTTP/1.1 503"
+            stranger.sendall(ENDLESS_FORM)
+        assert post_form(connect(url), run, "form", b"frame") == 204
         # Sooner than the half minute after which idle connections are closed anyway.
         connect(url, read_timeout=20).put_object(Bucket=run, Key="0", Body=b"frame")
 
 
 def test_a_stranger_at_one_address_shuts_no_other_address_out(cluster, run):
-    form = b"Content-Type: multipart/form-data; boundary=x\r\nContent-Length: 9999\r\n\r\n--x"
     with gateway(cluster) as url, ExitStack() as stack:
         address = urlsplit(url).hostname, urlsplit(url).port
 
@@ -286,14 +287,28 @@ def test_a_stranger_at_one_address_shuts_no_other_address_out(cluster, run):
 
         early = connect_from("127.0.0.1")
         strangers = [connect_from("127.0.0.2") for _ in range(1100)]
-        answered = selectors.DefaultSelector()
-        for stranger in strangers[-4:]:
-            stranger.sendall(b"POST /run HTTP/1.1\r\nHost: x\r\n" + form)
-            answered.register(stranger, selectors.EVENT_READ)
-        assert answered.select(20)[0][0].fileobj.recv(12) == b"HTTP/1.1 503"
+        for stranger in [*strangers[-4:], *(connect_from("127.0.0.3") for _ in range(4))]:
+            stranger.sendall(ENDLESS_FORM)
         assert post_form(connect(url), run, "0", b"frame") == 204
         early.sendall(b"GET / HTTP/1.1\r\nHost: x\r\n\r\n")
         assert early.recv(12) == b"HTTP/1.1 403"
+
+
+def test_one_address_has_two_forms_gathered_at_once(s3, url, run):
+    form = s3.generate_presigned_post(run, "0")
+    body, kind = urllib3.encode_multipart_formdata({**form["fields"], "file": ("f", bytes(MIB))})
+    head = f"POST /{run} HTTP/1.1\r\nHost: x\r\nContent-Type: {kind}\r\nContent-Length: {len(body)}"
+    with ExitStack() as stack:
+        address, answered = (
+            (urlsplit(url).hostname, urlsplit(url).port),
+            selectors.DefaultSelector(),
+        )
+        for _ in range(3):
+            slow = stack.enter_context(socket.create_connection(address, 20, ("127.0.0.2", 0)))
+            slow.sendall(f"{head}\r\n\r\n".encode() + body[:100_000])
+            answered.register(slow, selectors.EVENT_READ)
+        assert answered.select(20)[0][0].fileobj.recv(12) == b"HTTP/1.1 503"
+        assert post_form(s3, run, "1", b"frame") == 204
 
 
 @pytest.mark.parametrize("version", ["s3", "s3v4"])

@@ -78,3 +78,27 @@ def test_a_form_lasts_seven_days_at_most(cluster, run):
             form = connect(url).generate_presigned_post(run, "0", ExpiresIn=days * 86_400)
             fields = {**form["fields"], "file": ("frame", b"bytes")}
             assert urllib3.request("POST", form["url"], fields=fields).status == status
+
+
+def test_keys_come_and_go_while_the_file_keeps_changing(cluster, run, tmp_path):
+    listed, others = tmp_path / "keys", ["operator q9Tz0aa5Hd"]
+    listed.write_text(f"{LINE}\n{others[0]}\n")
+    with gateway(cluster, "--access-keys", listed) as url:
+        link = connect(url).generate_presigned_url("get_object", {"Bucket": run, "Key": "absent"})
+        for lines, status in [([LINE], 404), ([], 403), ([LINE], 404)]:
+            deadline = time.monotonic() + PATIENCE // 3
+            while urllib3.request("GET", link).status != status:
+                assert time.monotonic() < deadline
+                others.append(f"user{len(others)} secret")
+                (tmp_path / "new").write_text("\n".join(lines + others))
+                (tmp_path / "new").replace(listed)
+                time.sleep(0.05)
+
+
+def test_keys_from_a_pipe_are_refused(cluster):
+    line = [cluster.binary, "s3", "--listen", "127.0.0.1:0", "--access-keys", "/dev/stdin"]
+    done = subprocess.run(
+        line, env=cluster.env, input=LINE.encode(), capture_output=True, timeout=20, check=False
+    )
+    assert done.returncode == 2
+    assert b"must be a plain file" in done.stderr

@@ -223,3 +223,21 @@ def test_a_lock_keeps_its_metadata_when_its_bytes_are_uploaded_again(s3, cluster
     cluster.command("quota", "remove", run)
     s3.put_object(**at, Body=b"x", Metadata=SAMPLE)
     assert s3.head_object(**at)["Metadata"] == first
+
+
+@pytest.mark.parametrize("bar", ["seal", "quota"])
+def test_metadata_that_cannot_be_added_is_refused(s3, cluster, run, bar):
+    def upload(key, in_parts):
+        at = {"Bucket": run, "Key": key}
+        if in_parts:
+            return s3.complete_multipart_upload(**upload_parts(s3, at, b"frame", Metadata=SAMPLE))
+        return s3.put_object(**at, Body=b"frame", Metadata=SAMPLE)
+
+    s3.put_object(Bucket=run, Key="bare", Body=b"frame")
+    upload("annotated", in_parts=False)
+    orders = {"seal": ("seal", run, "--yes"), "quota": ("quota", "set", run, "--bytes", 1)}
+    cluster.command(*orders[bar])
+    for in_parts in (False, True):
+        assert refusal(upload, key="bare", in_parts=in_parts) == (412, "PreconditionFailed")
+        upload("annotated", in_parts)
+    assert s3.head_object(Bucket=run, Key="bare")["Metadata"] == {}

@@ -2,7 +2,8 @@
 
 mod key_list;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt::Display;
 use std::mem::replace;
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -70,35 +71,37 @@ impl S3 {
         let (shared, domains) = (keys.clone(), self.domain.clone());
         let gateway = thread::spawn(|| chunkcast_s3::serve(listener, metrics, shared, domains));
 
-        let (mut last_settled, mut last_error) = (Some(last_read.clone()), None);
+        let (mut is_applied, mut last_complaint) = (true, None);
         while !gateway.is_finished() {
             thread::sleep(READ_KEYS_EVERY);
-            let read = self.read_keys(&mut copies);
-            // A file that is being written counts only once it has stayed the same.
-            if replace(&mut last_read, read.clone()) != read
-                || last_settled.replace(read.clone()).as_ref() == Some(&read)
-            {
-                continue;
-            }
+            let before = replace(&mut last_read, self.read_keys(&mut copies));
+            let (gone, new) = last_read.changes_to(&in_use, &before);
             // No mistake may keep a key alive that is gone, or whose rights have changed.
-            let gone = in_use.extract_if(.., |key| !read.keys.contains(key));
-            gone.for_each(|key| keys.remove(&key.id));
-            let connected = match &read.mistake {
-                Some(mistake) => Err(bad_input(mistake)),
-                None => self.connect(connection, &read.keys, &mut clients),
-            };
-            match connected {
-                Ok(connected) => {
-                    keys.replace(connected);
-                    (in_use, last_error) = (read.keys, None);
-                }
-                Err(error) => {
-                    // A client may have failed for want of descriptors, so it is tried again.
-                    last_settled.take_if(|_| read.mistake.is_none());
-                    if last_error.replace(read.clone()) != Some(read) {
-                        output::note(format_args!("No access key is added or renewed: {error}"));
+            for key in &gone {
+                keys.remove(&key.id);
+                in_use.remove(key);
+            }
+            is_applied &= gone.is_empty() && new.is_empty();
+            let refusal = |why: &dyn Display| format!("No access key is added or renewed: {why}");
+            let mut complaint =
+                before.mistake.and(last_read.mistake.as_ref()).map(|it| refusal(it));
+            if !is_applied && last_read.mistake.is_none() {
+                let wanted = &in_use | &new;
+                // A client may fail for want of descriptors, so it is tried again.
+                match self.connect(connection, &wanted, &mut clients) {
+                    Ok(connected) => {
+                        keys.replace(connected);
+                        (in_use, is_applied) = (wanted, true);
                     }
+                    Err(error) => complaint = Some(refusal(&error)),
                 }
+            }
+            if in_use.is_empty() {
+                complaint
+                    .get_or_insert("No access key is left, so every request is denied.".into());
+            }
+            if replace(&mut last_complaint, complaint.clone()) != complaint {
+                complaint.into_iter().for_each(output::note);
             }
         }
         Ok(gateway.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))?)
@@ -114,7 +117,7 @@ impl S3 {
     fn connect(
         &self,
         connection: &Connection,
-        listed: &[Listed],
+        listed: &BTreeSet<Listed>,
         clients: &mut Clients,
     ) -> Result<Vec<AccessKey>> {
         let (file, mut needed, mut keys) = (connection.file()?, Clients::new(), Vec::new());

@@ -55,8 +55,14 @@ pub fn is_undecided(record: &Record) -> bool {
 impl Files {
     /// Lists the files whose IDs start with `prefix`. Their parts are left out.
     pub async fn list(&self, prefix: &str, after: Option<ChunkId>) -> Result<Page, Error> {
-        let Page { files, next } = self.list_records(prefix, after).await?;
-        Ok(Page { files: self.entries(files).await?, next })
+        let Page { files: records, next } = self.list_records(prefix, after.clone()).await?;
+        let count = records.len();
+        let files = self.entries(records).await?;
+        if files.len() < count {
+            // This fails if the prefix itself lies in what was retired meanwhile.
+            self.client.list(prefix, after).await?;
+        }
+        Ok(Page { files, next })
     }
 
     /// The same for a caller that needs no sizes or digests. It reads no manifest.
@@ -72,7 +78,7 @@ impl Files {
     }
 
     /// Says which files a listing's records stand for, in order of ID. Those that have been retired since
-    /// are left out, as a later listing would leave them.
+    /// are left out, so a caller that gets fewer than it gave must not take them for all.
     pub async fn entries(&self, records: Vec<Record>) -> Result<Vec<Entry>, Error> {
         let entries = stream::iter(records).map(|record| self.entry(record));
         let entries = entries.buffer_unordered(MAX_MANIFESTS_IN_FLIGHT);

@@ -9,6 +9,7 @@ use s3s::{S3Request, S3Result, s3_error};
 use crate::checksum::Algorithm;
 use crate::errors::refuse_if;
 use crate::forms::Fields;
+use crate::signatures::check_metadata_is_signed;
 
 /// These sign or describe a request, or its content, and are accepted and dropped.
 const WITHOUT_EFFECT: [&str; 20] = [
@@ -95,8 +96,9 @@ pub fn check_operation(operation: &str, uri: &Uri) -> S3Result<()> {
 /// For a write of an object: makes headers of what a presigned URL has in its query, or a form in
 /// its fields, and refuses every header that would not be heeded. The signature is checked by then.
 pub fn gather<T>(request: &mut S3Request<T>) -> S3Result<()> {
-    let fields = request.extensions.remove::<Fields>().map(|it| it.0).unwrap_or_default();
-    let fields = fields.into_iter().map(|(name, value)| match name.as_str() {
+    let fields = request.extensions.remove::<Fields>();
+    check_metadata_is_signed(&request.uri, &request.headers, fields.is_some())?;
+    let fields = fields.into_iter().flat_map(|it| it.0).map(|(name, value)| match name.as_str() {
         "acl" => ("x-amz-acl".into(), value),
         _ => (name, value),
     });

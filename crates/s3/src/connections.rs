@@ -15,12 +15,13 @@ use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use s3s::access::{S3Access, S3AccessContext};
 use s3s::service::S3Service;
-use s3s::{Body, HttpError, HttpResponse, S3Error, S3Result, s3_error};
+use s3s::{Body, HttpError, HttpResponse, S3Result, s3_error};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Notify, Semaphore};
 
 use crate::blocks::{Blocks, BodyEnd};
 use crate::counters::Counters;
+use crate::errors::refuse;
 use crate::hosts::Hosts;
 use crate::signatures::check_expiry;
 use crate::{MAX_XML_BYTES, asked, dialect, forms};
@@ -30,7 +31,7 @@ use crate::{MAX_XML_BYTES, asked, dialect, forms};
 const MAX_CONNECTIONS: usize = 1024;
 /// For each connection. It also bounds a request's headers.
 const BUFFER_BYTES: usize = 64 << 10;
-/// `s3s` gathers a browser's form upload, of up to 64 MiB, before it checks who sent it.
+/// `s3s` gathers a browser's form upload whole, and that has up to 64 MiB.
 const MAX_FORM_UPLOADS: usize = 3;
 /// So one address cannot take every turn.
 const MAX_FORM_UPLOADS_OF_AN_ADDRESS: usize = 2;
@@ -46,6 +47,8 @@ const PAUSE_AFTER_FAILED_ACCEPT: Duration = Duration::from_millis(100);
 
 pub struct Connections {
     service: S3Service,
+    /// A form's signature lasts longer than that of a request.
+    form_service: S3Service,
     counters: Arc<Counters>,
     slots: Arc<Semaphore>,
     form_uploads: Semaphore,
@@ -76,6 +79,7 @@ struct Connection {
 /// Admits only signed requests whose meaning is certain. `s3s` has verified the signature by then.
 pub struct Admission {
     pub hosts: Hosts,
+    pub only_forms: bool,
 }
 
 #[async_trait::async_trait]
@@ -83,6 +87,9 @@ impl S3Access for Admission {
     async fn check(&self, context: &mut S3AccessContext<'_>) -> S3Result<()> {
         if context.credentials().is_none() {
             return Err(s3_error!(AccessDenied, "a signature is required"));
+        }
+        if self.only_forms && context.s3_op().name() != "PostObject" {
+            return Err(s3_error!(MalformedPOSTRequest));
         }
         if let Some(connection) = context.extensions_mut().get::<Connection>() {
             connection.all.unauthenticated().open.remove(&connection.number);
@@ -93,9 +100,14 @@ impl S3Access for Admission {
 }
 
 impl Connections {
-    pub fn new(service: S3Service, counters: Arc<Counters>) -> Connections {
+    pub fn new(
+        service: S3Service,
+        form_service: S3Service,
+        counters: Arc<Counters>,
+    ) -> Connections {
         Connections {
             service,
+            form_service,
             counters,
             slots: Arc::new(Semaphore::new(MAX_CONNECTIONS)),
             form_uploads: Semaphore::new(MAX_FORM_UPLOADS),
@@ -169,15 +181,15 @@ impl Connections {
         if !is_form {
             return dialect::call(&self.service, request).await;
         }
-        let turns = async { (own_form_uploads.acquire().await, self.form_uploads.acquire().await) };
-        let Ok((Ok(_own_turn), Ok(_turn))) = tokio::time::timeout(WAIT_FOR_FORM_TURN, turns).await
-        else {
-            return refuse(s3_error!(SlowDown, "too many form uploads at once"));
-        };
         let upload = async {
-            match forms::read_fields(&mut request).await {
-                Ok(()) => dialect::call_with_form(&self.service, request).await,
-                Err(error) => refuse(error),
+            if let Some(refusal) = forms::admit(&self.form_service, &mut request).await? {
+                return Ok(refusal);
+            }
+            let turns =
+                async { (own_form_uploads.acquire().await, self.form_uploads.acquire().await) };
+            match tokio::time::timeout(WAIT_FOR_FORM_TURN, turns).await {
+                Ok(_turns) => dialect::call_with_form(&self.form_service, request).await,
+                Err(_) => refuse(s3_error!(SlowDown, "too many form uploads at once")),
             }
         };
         let response = tokio::time::timeout(FORM_UPLOAD_TIMEOUT, upload).await;
@@ -188,8 +200,11 @@ impl Connections {
 impl Connection {
     async fn serve(&self, mut socket: TcpStream) {
         let options = socket2::SockRef::from(&socket);
+        // A proxy that speaks HTTP/1.0 takes a plain close for the end of an answer. So a connection
+        // ends with a reset if an answer breaks off, or the gateway is killed.
         let configured = options
             .set_tcp_nodelay(true)
+            .and_then(|()| options.set_linger(Some(Duration::ZERO)))
             .and_then(|()| options.set_tcp_user_timeout(Some(STALLED_PEER_TIMEOUT)));
         if let Err(error) = configured {
             return tracing::debug!(%error, "a connection could not be set up");
@@ -212,14 +227,14 @@ impl Connection {
         // With a timer, a connection that sends no request is closed after half a minute.
         let mut http = http1::Builder::new();
         http.timer(TokioTimer::new()).max_buf_size(BUFFER_BYTES);
-        if let Err(error) = http.serve_connection(TokioIo::new(&mut socket), service).await {
+        let served = http.serve_connection(TokioIo::new(&mut socket), service).await;
+        if !served.as_ref().is_err_and(hyper::Error::is_user) {
+            let _ = socket2::SockRef::from(&socket).set_linger(None);
+        }
+        if let Err(error) = served {
             return tracing::debug!(%error, "a connection ended badly");
         }
         let _ = tokio::time::timeout(LINGER, tokio::io::copy(&mut socket, &mut tokio::io::sink()))
             .await;
     }
-}
-
-fn refuse(error: S3Error) -> Result<HttpResponse, HttpError> {
-    error.to_http_response().map_err(|error| HttpError::new(Box::new(error)))
 }

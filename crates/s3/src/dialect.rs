@@ -1,11 +1,15 @@
 //! Small differences between `s3s` and Amazon that clients notice, mended around the library.
 
-use futures_util::StreamExt;
+use std::io;
+
+use futures_util::{StreamExt, TryStreamExt, stream};
 use http::{HeaderValue, Request, StatusCode, Uri};
 use hyper::body::Body as _;
 use s3s::dto::StreamingBlob;
 use s3s::service::S3Service;
 use s3s::{Body, HttpError, HttpResponse};
+
+const ERROR_TAG: &[u8] = b"<Error>";
 
 /// Has the library answer a request.
 pub async fn call(service: &S3Service, request: Request<Body>) -> Result<HttpResponse, HttpError> {
@@ -72,20 +76,26 @@ pub fn finish(mut response: HttpResponse) -> HttpResponse {
     }
     // Only a completion that is answered before it ends has this header.
     if response.headers().contains_key("transfer-encoding") {
-        *response.body_mut() = with_one_declaration(std::mem::take(response.body_mut()));
+        *response.body_mut() = broken_off_after_an_error(std::mem::take(response.body_mut()));
     }
     let id = HeaderValue::try_from(id).expect("it is all ASCII");
     response.headers_mut().insert("x-amz-request-id", id);
     response
 }
 
-/// Such an answer begins with XML's declaration, and the library repeats that before an error.
-fn with_one_declaration(body: Body) -> Body {
-    let pieces = body.enumerate().map(|(number, piece)| {
-        let piece = piece.map_err(std::io::Error::other)?;
-        let is_repeated = number > 0 && piece.starts_with(b"<?xml");
-        let end = piece.iter().position(|&byte| byte == b'>').filter(|_| is_repeated);
-        Ok::<_, std::io::Error>(piece.slice(end.map_or(0, |end| end + 1)..))
+/// Such an answer has said 200, and s3fs-fuse, minio-py and curl look no further. So after an error it
+/// breaks off, which no client takes for success. The library would also repeat XML's declaration.
+fn broken_off_after_an_error(body: Body) -> Body {
+    let pieces = body.map_err(io::Error::other).flat_map(|piece| {
+        let document = piece.as_ref().ok().and_then(|piece| {
+            Some(piece.slice(piece.windows(ERROR_TAG.len()).position(|it| it == ERROR_TAG)?..))
+        });
+        let failure = stream::iter(document.is_some().then_some(())).then(|()| async {
+            // This lets hyper send the document, for those who read it.
+            tokio::task::yield_now().await;
+            Err(io::Error::other("the completion failed after its answer began"))
+        });
+        stream::iter([document.map_or(piece, Ok)]).chain(failure)
     });
     StreamingBlob::wrap(pieces).into()
 }
@@ -123,15 +133,16 @@ mod tests {
     }
 
     #[test]
-    fn a_completion_that_fails_after_its_answer_began_is_one_xml_document() {
+    fn a_completion_that_fails_after_its_answer_began_says_why_and_breaks_off() {
         let parts = String::from("<CompleteMultipartUpload></CompleteMultipartUpload>");
         let request = Request::post("/run/key?uploadId=1").body(parts.into()).unwrap();
         let service = S3ServiceBuilder::new(FailsLate).build();
-        let answer = tokio::runtime::Runtime::new().unwrap().block_on(async {
-            let mut response = finish(call(&service, request).await.unwrap());
-            response.body_mut().store_all_limited(1000).await.unwrap()
+        let mut pieces: Vec<_> = tokio::runtime::Runtime::new().unwrap().block_on(async {
+            finish(call(&service, request).await.unwrap()).into_body().collect().await
         });
-        let answer = str::from_utf8(&answer).unwrap();
+        assert!(pieces.pop().unwrap().is_err());
+        let answer =
+            String::from_utf8(pieces.into_iter().flat_map(Result::unwrap).collect()).unwrap();
         assert!(answer.starts_with("<?xml") && answer.contains("<Code>PreconditionFailed<"));
         assert_eq!(answer.matches("<?xml").count(), 1, "{answer}");
     }

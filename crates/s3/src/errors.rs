@@ -3,7 +3,7 @@
 use chunkcast_client::{ChunkId, Error};
 use chunkcast_wire::BadChunk;
 use http::StatusCode;
-use s3s::{S3Error, S3ErrorCode, S3Result};
+use s3s::{HttpError, HttpResponse, S3Error, S3ErrorCode, S3Result};
 
 /// Only a majority's word is a 404: tools take that as proof, and Zarr would fill in zeros.
 pub fn to_s3(error: Error) -> S3Error {
@@ -45,6 +45,11 @@ pub fn id_of(bucket: &str, key: &str) -> S3Result<ChunkId> {
 pub fn refuse_if(asked: bool, what: &str) -> S3Result<()> {
     let refusal = || S3Error::with_message(S3ErrorCode::NotImplemented, format!("no {what} here"));
     if asked { Err(refusal()) } else { Ok(()) }
+}
+
+/// For a request that `s3s` never sees.
+pub fn refuse(error: S3Error) -> Result<HttpResponse, HttpError> {
+    error.to_http_response().map_err(|error| HttpError::new(Box::new(error)))
 }
 
 #[cfg(test)]

@@ -75,20 +75,29 @@ pub fn serve(
     // Uploads and downloads have a pool each, so that neither can starve the other.
     let (upload_memory, download_memory) = (Pool::new(), Pool::new());
     let counters = Arc::new(Counters::default());
-    let mut service = S3ServiceBuilder::new(Dispatcher {
-        keys: keys.clone(),
-        upload_memory: upload_memory.clone(),
-        download_memory: download_memory.clone(),
-        counters: counters.clone(),
-        upload_holds: Default::default(),
-    });
-    service.set_auth(keys);
     let hosts = Hosts::new(domains);
-    service.set_host(hosts.clone());
-    service.set_access(Admission { hosts });
-    service.set_validation(AnyBucketName);
-    service.set_config(Arc::new(StaticConfigProvider::new(Arc::new(config))));
-    let connections = Arc::new(Connections::new(service.build(), counters.clone()));
+    let build = |only_forms| {
+        let mut service = S3ServiceBuilder::new(Dispatcher {
+            keys: keys.clone(),
+            upload_memory: upload_memory.clone(),
+            download_memory: download_memory.clone(),
+            counters: counters.clone(),
+            upload_holds: Default::default(),
+        });
+        let mut config = config.clone();
+        if only_forms {
+            // `s3s` applies this to a form's date, where only its policy's expiry should count.
+            config.presigned_url_max_skew_time_secs = signatures::MAX_FORM_LIFE.as_secs() as u32;
+            service.set_route(forms::SignatureCheck);
+        }
+        service.set_auth(keys.clone());
+        service.set_host(hosts.clone());
+        service.set_access(Admission { hosts: hosts.clone(), only_forms });
+        service.set_validation(AnyBucketName);
+        service.set_config(Arc::new(StaticConfigProvider::new(Arc::new(config))));
+        service.build()
+    };
+    let connections = Arc::new(Connections::new(build(false), build(true), counters.clone()));
 
     if let Some(listener) = metrics_listener {
         let connections = connections.clone();

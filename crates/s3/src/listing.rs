@@ -2,7 +2,7 @@
 
 use chunkcast_client::Error;
 use chunkcast_files::folding::{Folding, Listing, Stop, list_records};
-use chunkcast_files::{Entry, FileInfo, Files};
+use chunkcast_files::{FileInfo, Files};
 use s3s::{S3Error, S3Result};
 
 use crate::errors::to_s3;
@@ -10,7 +10,8 @@ use crate::errors::to_s3;
 /// The first `limit` entries under the prefix that sort after `after`. All names are whole IDs.
 ///
 /// It ends before an unreadable file. S3 cannot say that a size is unknown, and a tool that is given a
-/// wrong one may delete its sound copy, or read only that much.
+/// wrong one may delete its sound copy, or read only that much. It also ends before a file whose run is
+/// retired while this reads its manifest.
 pub async fn list(
     files: &Files,
     folding: Folding<'_>,
@@ -19,17 +20,23 @@ pub async fn list(
 ) -> S3Result<Listing<FileInfo>> {
     let Listing { files: records, mut folders, mut resume_after } =
         list_records(files, folding, after, limit).await.map_err(explain)?;
+    let ids = Vec::from_iter(records.iter().map(|it| it.chunk.id.clone()));
     let entries = files.entries(records).await.map_err(to_s3)?;
-    let files = Vec::from_iter(entries.iter().map_while(Entry::file).cloned());
-    if let Some(unreadable) = entries.get(files.len()).map(|it| it.id().as_str()) {
-        folders.retain(|folder| folder.as_str() < unreadable);
+    let readable =
+        entries.iter().zip(&ids).map_while(|(it, id)| it.file().filter(|_| it.id() == id));
+    let files = Vec::from_iter(readable.cloned());
+    if let Some(stop) = ids.get(files.len()) {
+        folders.retain(|folder| folder.as_str() < stop.as_str());
         resume_after = files.last().map(|it| it.id().to_string()).max(folders.last().cloned());
+        if resume_after.is_none() && entries.first().is_none_or(|it| it.id() != stop) {
+            return Err(to_s3(Error::Retired));
+        }
         if resume_after.is_none() {
             let mut error = to_s3(Error::Unavailable);
             error.set_message(format!(
                 "unavailable: this listing has reached {}, which is unreadable for now; try again \
                  later, or go on with start-after",
-                url_encode(unreadable)
+                url_encode(stop.as_str())
             ));
             return Err(error);
         }

@@ -9,7 +9,7 @@ use s3s::{S3Result, s3_error};
 use crate::errors::to_s3;
 use crate::side_chunks::{self, Kind, SideChunk};
 
-const PREFIX: &str = "x-amz-meta-";
+pub const PREFIX: &str = "x-amz-meta-";
 const UNKNOWN: HeaderName = HeaderName::from_static("x-chunkcast-metadata-unknown");
 /// Of all names and values. Amazon allows a quarter of it.
 const MAX_BYTES: usize = 8 << 10;

@@ -1,6 +1,7 @@
 //! The operations. Each also needs its line in `access_keys.rs`.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::SystemTime;
 
 use chunkcast_client::{CommitTime, Error, Run};
@@ -31,6 +32,9 @@ const MAX_BUCKETS: i32 = 10_000;
 /// Completing an upload reads it back. For a larger one than this, that may outlast a client's
 /// timeout, so the response begins at once, as Amazon's does, and ends with the outcome.
 const SLOW_COMPLETION_BYTES: u64 = 1 << 30;
+/// With its default `max_dirty_data`, s3fs-fuse uploads a file that is still being written, in the write
+/// that takes it to 5 GiB. It means to replace that, and the request is like that for a finished file.
+const UNFINISHED_BYTES_OF_A_MOUNT: Range<u64> = 5 << 30..(5 << 30) + (1 << 20);
 /// Headers that ask for something which the gateway cannot give, and must not seem to.
 const UNSUPPORTED_HEADERS: [&str; 5] = [
     "x-amz-server-side-encryption",
@@ -82,12 +86,12 @@ fn is_of_a_mount(headers: &HeaderMap) -> bool {
     headers.get("user-agent").is_some_and(|agent| agent.as_bytes().starts_with(b"s3fs/"))
 }
 
-/// What the conditions of a write ask for. `token` tells this write from its rivals.
-fn if_present(headers: &HeaderMap, token: u128) -> S3Result<IfPresent> {
+/// Whether a write has the one condition that can be met, `If-None-Match: *`.
+fn is_conditional(headers: &HeaderMap) -> S3Result<bool> {
     refuse_if(headers.contains_key("if-match"), "replacing of objects")?;
-    let Some(condition) = headers.get("if-none-match") else { return Ok(IfPresent::Succeed) };
+    let Some(condition) = headers.get("if-none-match") else { return Ok(false) };
     refuse_if(condition != "*", "If-None-Match on a write, other than *,")?;
-    Ok(IfPresent::Conflict { token })
+    Ok(true)
 }
 
 /// The object that a GET or a HEAD names, and its [`Selection`]. Their inputs share fields but no type.
@@ -153,7 +157,6 @@ impl Gateway {
 impl S3 for Gateway {
     async fn put_object(&self, mut request: S3Request<PutObjectInput>) -> Answer<PutObjectOutput> {
         let fields = request.extensions.get::<Fields>().cloned();
-        fields.iter().try_for_each(|fields| fields.check_life(SystemTime::now()))?;
         asked::gather(&mut request)?;
         refuse_unsupported(&request.headers)?;
         let is_template =
@@ -178,7 +181,10 @@ impl S3 for Gateway {
         let input = &request.input;
         let body = Body::new(&request, stream, input.content_length)?;
         let id = id_of(&input.bucket, &input.key)?;
-        let if_present = if_present(&request.headers, rand::random())?;
+        let if_present = match is_conditional(&request.headers)? {
+            true => IfPresent::Conflict { token: rand::random() },
+            false => IfPresent::Succeed,
+        };
         let tags = fields.map_or(Ok(None), |fields| Tags::of_form(&fields))?;
         let is_placeholder =
             body.size() == 0 && is_of_a_mount(&request.headers) && !input.key.ends_with('/');
@@ -502,7 +508,8 @@ impl S3 for Gateway {
         let scheme = input.checksum_algorithm.as_ref();
         let scheme = scheme.map(|it| Scheme::asked_for(it.as_str(), input.checksum_type.as_ref()));
         let id = id_of(&input.bucket, &input.key)?;
-        let upload_id = uploads::name_of(&id, rand::random(), scheme.transpose()?);
+        let upload_id =
+            uploads::name_of(&id, rand::random(), scheme.transpose()?, is_conditional(&headers)?);
         self.upload_holds.renew(self.files.client(), &id, Upload::outcome_of(&id, &upload_id)?);
         headers.remove("content-md5");
         if let Some(metadata) = Metadata::of_upload(&headers)? {
@@ -532,6 +539,8 @@ impl S3 for Gateway {
         let body = Body::new(&request, stream, input.content_length)?;
         let id = id_of(&input.bucket, &input.key)?;
         let upload = Upload::open(&self.files, id.clone(), &input.upload_id).await?;
+        let is_too_late = is_conditional(&request.headers)? && !upload.is_conditional;
+        refuse_if(is_too_late, "condition on a part, unless its upload began with it,")?;
         self.upload_holds.renew(
             self.files.client(),
             &id,
@@ -552,16 +561,25 @@ impl S3 for Gateway {
         refuse_unsupported(&headers)?;
         let id = id_of(&input.bucket, &input.key)?;
         let upload = Upload::open(&self.files, id.clone(), &input.upload_id).await?;
-        let if_present = if_present(&headers, upload.token())?;
+        let if_present = upload.if_present(is_conditional(&headers)?);
         let named = input.multipart_upload.and_then(|it| it.parts).unwrap_or_default();
         let parts = upload.gather(&named).await?;
         let size: u64 = parts.iter().map(|part| part.size).sum();
         if headers.get("x-amz-mp-object-size").is_some_and(|stated| *stated != size.to_string()) {
             return Err(s3_error!(InvalidRequest, "the parts have {size} bytes in all"));
         }
+        refuse_if(
+            is_of_a_mount(&headers) && UNFINISHED_BYTES_OF_A_MOUNT.contains(&size),
+            "file of 5 GiB from s3fs-fuse, which may be the start of a larger one unless it has \
+             -o max_dirty_data=-1,",
+        )?;
 
         // If the object is there already as one chunk, that is read whole.
         let reservation = self.upload_memory.reserve(size.min(MAX_CHUNK_BYTES as u64)).await?;
+        let is_slow = size > SLOW_COMPLETION_BYTES;
+        if is_slow {
+            upload.refuse_plain_conflict(&parts, if_present).await?;
+        }
         let files = self.files.clone();
         let complete = async move {
             let (content, attributes) = upload.verify(parts, &headers).await?;
@@ -592,7 +610,7 @@ impl S3 for Gateway {
                 ..Default::default()
             })
         };
-        Ok(S3Response::new(if size > SLOW_COMPLETION_BYTES {
+        Ok(S3Response::new(if is_slow {
             CompleteMultipartUploadOutput { future: Some(Box::pin(complete)), ..Default::default() }
         } else {
             complete.await?

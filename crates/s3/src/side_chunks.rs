@@ -19,7 +19,7 @@ use chunkcast_client::{Bytes, ChunkId, Error, Hashed};
 use chunkcast_files::{FileInfo, Files, IfPresent, internal_id};
 use chunkcast_wire::{BadChunk, Digest, Wait};
 use futures_util::future::{join_all, try_join_all};
-use s3s::{S3Result, s3_error};
+use s3s::{S3Error, S3Result, s3_error};
 
 use crate::errors::to_s3;
 
@@ -179,13 +179,14 @@ pub async fn save_with<T>(
             ));
         };
         let standing = match files.put_for(id, name.clone(), Hashed::new(bytes.clone())).await {
-            Ok(true) => bytes.clone(),
-            // The object keeps what it has, and its bytes alone decide the answer.
-            Ok(false) => continue,
-            Err(Error::Conflict) => files.client().get(name).await.map_err(to_s3)?,
+            Ok(true) => Some(bytes.clone()),
+            // The object is stored, and its checksums follow from its bytes.
+            Ok(false) if kind == Kind::Attributes => continue,
+            Ok(false) => None,
+            Err(Error::Conflict) => Some(files.client().get(name).await.map_err(to_s3)?),
             Err(error) => return Err(to_s3(error)),
         };
-        if write == IfPresent::Succeed {
+        if let Some(standing) = standing.filter(|_| write == IfPresent::Succeed) {
             draft(kind).revise(files, standing, bytes.clone()).await.map_err(to_s3)?;
         }
         finals.push((kind, final_name, bytes));
@@ -201,18 +202,19 @@ pub async fn save_with<T>(
         match files.client().put(name, shown.unwrap_or(own)).await.map_err(|it| it.error) {
             Ok(_) | Err(Error::Conflict) => {}
             Err(Error::Sealed | Error::OverQuota) if is_shown => {}
-            // These would say that nothing was stored.
-            Err(refusal @ (Error::Sealed | Error::OverQuota)) => {
-                return Err(s3_error!(
-                    PreconditionFailed,
-                    "the object is stored, but by an upload of its bytes that had no metadata, and \
-                     none can be added ({refusal})"
-                ));
-            }
+            Err(Error::Sealed | Error::OverQuota) => return Err(cannot_be_added()),
             Err(error) => return Err(to_s3(error)),
         }
     }
     Ok(())
+}
+
+/// `Sealed` or `QuotaExceeded` would say that nothing is stored.
+pub fn cannot_be_added() -> S3Error {
+    s3_error!(
+        PreconditionFailed,
+        "the object is stored already with no metadata, and a seal or a quota bars adding any"
+    )
 }
 
 /// For an upload that has nothing of this kind.

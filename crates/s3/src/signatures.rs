@@ -1,18 +1,22 @@
-//! The limits on a signature's life that `s3s` does not enforce.
+//! The limits on a signature's life and reach that `s3s` does not enforce.
 //!
 //! It checks the age of a Version 4 request, but not of a Version 2 request, which anyone who had
-//! seen it could repeat for ever. And it lets a presigned URL or form last for decades.
+//! seen it could repeat for ever. And it lets a presigned URL or form last for decades. It also
+//! passes on what a signature leaves out.
 
 use std::time::{Duration, SystemTime};
 
-use http::{HeaderMap, Uri};
+use http::{HeaderMap, HeaderValue, Uri};
 use s3s::dto::{Timestamp, TimestampFormat};
 use s3s::post_policy::PostPolicy;
 use s3s::{S3Result, s3_error};
 
+use crate::metadata;
+
 /// Both limits are Amazon's.
 const MAX_CLOCK_SKEW: Duration = Duration::from_secs(15 * 60);
 const MAX_URL_LIFE: Duration = Duration::from_secs(7 * 24 * 3600);
+pub const MAX_FORM_LIFE: Duration = MAX_URL_LIFE.saturating_add(MAX_CLOCK_SKEW);
 
 pub fn check_expiry(uri: &Uri, headers: &HeaderMap, now: SystemTime) -> S3Result<()> {
     let query: Vec<_> = form_urlencoded::parse(uri.query().unwrap_or("").as_bytes()).collect();
@@ -28,21 +32,59 @@ pub fn check_expiry(uri: &Uri, headers: &HeaderMap, now: SystemTime) -> S3Result
             return Err(s3_error!(AccessDenied, "a presigned URL may last for seven days at most"));
         }
     }
-    let is_version_2 = |value: &http::HeaderValue| {
-        let value = value.as_bytes();
-        value.starts_with(b"AWS") && !value.starts_with(b"AWS4-")
-    };
     if headers.get_all("authorization").iter().any(is_version_2) {
         check_date(headers, now)?;
     }
     Ok(())
 }
 
+fn is_version_2(authorization: &HeaderValue) -> bool {
+    let value = authorization.as_bytes();
+    value.starts_with(b"AWS") && !value.starts_with(b"AWS4-")
+}
+
+/// Whoever holds a presigned URL or form must not add metadata, which stays for ever and which tools obey.
+///
+/// A form's policy covers only its fields. Version 2 covers each `x-amz-` header, and no such parameter.
+/// Version 4 covers each parameter, and the headers that it lists. A request that shows signs of several
+/// kinds must satisfy all, so it does not matter which of them `s3s` has verified.
+pub fn check_metadata_is_signed(uri: &Uri, headers: &HeaderMap, is_form: bool) -> S3Result<()> {
+    let query: Vec<_> = form_urlencoded::parse(uri.query().unwrap_or("").as_bytes()).collect();
+    let authorizations = headers.get_all("authorization");
+    let in_query =
+        query.iter().filter(|it| it.0 == "X-Amz-SignedHeaders").map(|it| it.1.to_string());
+    let mut lists = Vec::from_iter(in_query);
+    for authorization in &authorizations {
+        let text = String::from_utf8_lossy(authorization.as_bytes());
+        let after = text.split("SignedHeaders=").skip(1);
+        lists.extend(after.filter_map(|it| it.split(',').next()).map(String::from));
+    }
+    let is_listed = |name: &str| lists.iter().all(|list| list.split(';').any(|it| it == name));
+    // `s3s` passes over a header that is not UTF-8.
+    let unsigned_header = headers.iter().find(|(name, value)| {
+        name.as_str().starts_with(metadata::PREFIX)
+            && (is_form || !is_listed(name.as_str()) || str::from_utf8(value.as_bytes()).is_err())
+    });
+    let is_query_unsigned = is_form
+        || query.iter().any(|it| it.0 == "Signature")
+        || authorizations.iter().any(is_version_2);
+    let unsigned_parameter = query.iter().map(|it| it.0.to_ascii_lowercase()).find(|name| {
+        is_query_unsigned && name.starts_with(metadata::PREFIX) && !headers.contains_key(name)
+    });
+    match unsigned_header.map(|it| it.0.to_string()).or(unsigned_parameter) {
+        Some(name) => Err(s3_error!(AccessDenied, "{} is not signed", urlencoding::encode(&name))),
+        None => Ok(()),
+    }
+}
+
 /// `policy` is a form's field of that name.
 pub fn check_policy(policy: &str, now: SystemTime) -> S3Result<()> {
     let policy =
         PostPolicy::from_base64(policy).map_err(|why| s3_error!(InvalidPolicyDocument, "{why}"))?;
-    if policy.expiration > Timestamp::from(now + MAX_URL_LIFE + MAX_CLOCK_SKEW) {
+    if policy.expiration <= Timestamp::from(now) {
+        return Err(s3_error!(AccessDenied, "Request has expired"));
+    }
+    if policy.expiration > Timestamp::from(now + MAX_FORM_LIFE) {
         return Err(s3_error!(AccessDenied, "a presigned form may last for seven days at most"));
     }
     Ok(())

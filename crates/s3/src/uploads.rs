@@ -8,8 +8,10 @@
 //! A sealed run or a full quota takes no receipt, yet must take a retry. There a part's ETag holds its
 //! size too, and the completion compares the parts with the stored object.
 
+use std::time::Duration;
+
 use chunkcast_client::{Bytes, ChunkId, Error, Hashed};
-use chunkcast_files::{Content, Files, Part, Reader, internal_id};
+use chunkcast_files::{Content, Files, IfPresent, Part, Reader, internal_id};
 use chunkcast_wire::Digest;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use http::HeaderMap;
@@ -20,9 +22,12 @@ use crate::attributes::{Attributes, UploadedPart};
 use crate::checksum::{Algorithm, Hasher, ObjectChecksum, TYPE_HEADER};
 use crate::errors::to_s3;
 use crate::metadata::Metadata;
+use crate::side_chunks::{self, Kind};
 
 pub const MAX_PARTS: i32 = 10_000;
 const RECEIPTS_IN_FLIGHT: usize = 32;
+/// For each of the few reads that come before the answer to a slow completion begins.
+const LOOK_FOR_CONFLICT: Duration = Duration::from_secs(5);
 /// The fact that an abort records with no bytes, and a completion with one, so that the log picks one.
 const OUTCOME: &str = "aborted";
 
@@ -32,6 +37,8 @@ pub struct Upload {
     name: String,
     token: u128,
     scheme: Option<Scheme>,
+    /// It was begun with `If-None-Match: *`.
+    pub is_conditional: bool,
 }
 
 /// How the object's checksum is made.
@@ -73,10 +80,11 @@ impl Scheme {
     }
 }
 
-/// An upload's name is a random number, a hash that ties it to its object, and its scheme.
-pub fn name_of(id: &ChunkId, nonce: u64, scheme: Option<Scheme>) -> String {
+/// An upload's name is a random number, a hash that ties it to its object and its condition, and its scheme.
+pub fn name_of(id: &ChunkId, nonce: u64, scheme: Option<Scheme>, is_conditional: bool) -> String {
     let suffix = scheme.map(Scheme::suffix).unwrap_or_default();
-    let check = Digest::of(format!("{nonce:016x}{suffix} {id}").as_bytes()).to_string();
+    let condition = if is_conditional { "*" } else { "" };
+    let check = Digest::of(format!("{nonce:016x}{suffix}{condition} {id}").as_bytes()).to_string();
     format!("{nonce:016x}{}{suffix}", &check[..16])
 }
 
@@ -85,10 +93,12 @@ impl Upload {
     pub async fn open(files: &Files, id: ChunkId, name: &str) -> S3Result<Upload> {
         let (digits, suffix) = name.split_at_checked(32).unwrap_or_default();
         let scheme = Scheme::from_suffix(suffix);
-        let token = u128::from_str_radix(digits, 16).ok();
-        let token = token.filter(|token| name_of(&id, (token >> 64) as u64, scheme) == name);
-        let token = token.ok_or_else(|| s3_error!(NoSuchUpload))?;
-        let upload = Upload { files: files.clone(), id, name: name.into(), token, scheme };
+        let token = u128::from_str_radix(digits, 16).map_err(|_| s3_error!(NoSuchUpload))?;
+        let fits = |&it: &bool| name_of(&id, (token >> 64) as u64, scheme, it) == name;
+        let is_conditional = [false, true].into_iter().find(fits);
+        let is_conditional = is_conditional.ok_or_else(|| s3_error!(NoSuchUpload))?;
+        let upload =
+            Upload { files: files.clone(), id, name: name.into(), token, scheme, is_conditional };
         match files.client().locate(upload.chunk_for(OUTCOME)?).await {
             Ok(outcome) if outcome.record.chunk.size == 0 => Err(s3_error!(NoSuchUpload)),
             Ok(_) | Err(Error::NotFound) => Ok(upload),
@@ -101,9 +111,12 @@ impl Upload {
         chunk_for(id, name, OUTCOME)
     }
 
-    /// The same for every attempt to complete this upload, and for no other upload.
-    pub fn token(&self) -> u128 {
-        self.token
+    /// Its token is the same for every attempt to complete this upload, and for no other upload.
+    pub fn if_present(&self, is_completion_conditional: bool) -> IfPresent {
+        match self.is_conditional || is_completion_conditional {
+            true => IfPresent::Conflict { token: self.token },
+            false => IfPresent::Succeed,
+        }
     }
 
     /// The parts that were uploaded keep their space until their run is retired.
@@ -124,9 +137,14 @@ impl Upload {
         Ok(if has_receipt { digest.to_string() } else { format!("{digest}-{}", content.size()) })
     }
 
-    /// Until the upload is completed.
+    /// Until the upload is completed. If it is barred, the object must have metadata already.
     pub async fn keep(&self, metadata: Metadata) -> S3Result<()> {
-        self.record("metadata", metadata.0).await.map(drop)
+        if self.record("metadata", metadata.0).await? {
+            return Ok(());
+        }
+        let file = self.files.locate(self.id.clone()).await.map_err(to_s3)?;
+        let shown = side_chunks::load(&self.files, &file, Kind::Metadata).await.map_err(to_s3)?;
+        shown.map(drop).ok_or_else(side_chunks::cannot_be_added)
     }
 
     pub async fn metadata(&self) -> S3Result<Option<Metadata>> {
@@ -176,6 +194,31 @@ impl Upload {
         let stated = Algorithm::ALL.into_iter().zip(values);
         let stated = stated.filter_map(|(algorithm, value)| Some((algorithm, value.clone()?)));
         Ok(NamedPart { number, stated: stated.collect(), digest: digest.into(), size, chunks })
+    }
+
+    /// A failure that comes after an answer has begun has no status. So this finds the conflicts that
+    /// show in the object's size, its condition, or its first or last bytes.
+    pub async fn refuse_plain_conflict(
+        &self,
+        parts: &[NamedPart],
+        write: IfPresent,
+    ) -> S3Result<()> {
+        // The completion may yet mend an object that cannot be read.
+        let files = Files::new(self.files.client().with_timeout(LOOK_FOR_CONFLICT));
+        let Ok(file) = files.locate(self.id.clone()).await else { return Ok(()) };
+        let differs_at = async |start: u64, chunk: Option<&Part>| {
+            let Some(chunk) = chunk else { return false };
+            let range = start..start + u64::from(chunk.size);
+            let stored = async { files.read(&file, range).await?.all().await }.await;
+            stored.is_ok_and(|bytes| Digest::of(&bytes) != chunk.digest)
+        };
+        let first = parts.first().and_then(|it| it.chunks.as_ref()?.first());
+        let last = parts.last().and_then(|it| it.chunks.as_ref()?.last());
+        let is_conflict = file.size != parts.iter().map(|it| it.size).sum::<u64>()
+            || ![IfPresent::Succeed, file.written_with()].contains(&write)
+            || differs_at(0, first).await
+            || differs_at(file.size - last.map_or(0, |it| it.size.into()), last).await;
+        if is_conflict { Err(to_s3(Error::Conflict)) } else { Ok(()) }
     }
 
     /// Reads the parts back, for the digest of the whole and for the checksums. It checks every

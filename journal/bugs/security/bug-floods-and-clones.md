@@ -11,7 +11,7 @@ QUIC lets three times the bytes received go to an address that is not proven. Th
 
 ## Strangers
 
-The metrics port and the gateway now close the oldest connection of the address that has most, in place of the oldest of all. One address gets two of the gateway's three turns for forms. A stranger with two addresses can still take all three, since the S3 library gathers a form before it checks the signature.
+The metrics port and the gateway now close the oldest connection of the address that has most, in place of the oldest of all. One address gets two of the gateway's three turns for forms. A stranger with two addresses could still take all three, until [forms took their turn only after their signature was checked](bug-strangers-take-every-turn-for-forms.md).
 
 ## Clones
 

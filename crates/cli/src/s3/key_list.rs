@@ -1,6 +1,6 @@
 //! Reading the gateway's access keys.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::{env, fs};
@@ -10,7 +10,7 @@ use rustix::io::Errno;
 const BYTE_ORDER_MARK: char = '\u{feff}';
 
 /// One access key.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Listed {
     pub id: String,
     pub secret: String,
@@ -22,7 +22,7 @@ pub struct Listed {
 /// The keys of the lines that are sound, and what is wrong with the first other one.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct KeyList {
-    pub keys: Vec<Listed>,
+    pub keys: BTreeSet<Listed>,
     pub mistake: Option<String>,
 }
 
@@ -39,6 +39,10 @@ impl Copies {
         let explain = |error| format!("cannot read {}: {error}", path.display());
         let copy = self.0.remove(path);
         let about = fs::metadata(path).map_err(explain)?;
+        if !about.is_file() {
+            let path = path.display();
+            return Err(format!("{path} must be a plain file, since it is read again for changes"));
+        }
         let stamp = (about.ino(), about.size(), about.ctime(), about.ctime_nsec());
         let bytes = fs::read(path).or_else(|error| match (Errno::from_io_error(&error), copy) {
             (Some(Errno::MFILE | Errno::NFILE | Errno::NOMEM), Some((old, bytes)))
@@ -58,7 +62,20 @@ impl KeyList {
         let word = |name| Some(env::var(name).ok()?.trim().to_owned()).filter(|it| !it.is_empty());
         let key = word("AWS_ACCESS_KEY_ID").zip(word("AWS_SECRET_ACCESS_KEY"));
         let key = key.map(|(id, secret)| Listed { id, secret, path: None, content: None });
-        KeyList { keys: Vec::from_iter(key), mistake: None }
+        KeyList { keys: BTreeSet::from_iter(key), mistake: None }
+    }
+
+    /// The keys `in_use` that are gone, and those that are new. The file may be read while it is written,
+    /// so each key changes only once this read and the one `before` agree on it.
+    pub fn changes_to(
+        &self,
+        in_use: &BTreeSet<Listed>,
+        before: &KeyList,
+    ) -> (BTreeSet<Listed>, BTreeSet<Listed>) {
+        let are_sound = self.mistake.is_none() && before.mistake.is_none();
+        let gone = in_use.difference(&self.keys).filter(|it| !before.keys.contains(it));
+        let new = self.keys.difference(in_use).filter(|it| are_sound && before.keys.contains(it));
+        (gone.cloned().collect(), new.cloned().collect())
     }
 
     /// Also reads the chunkcast keys that the file names. A file that cannot be read lists no key.
@@ -70,7 +87,7 @@ impl KeyList {
             // A comment may be in any encoding.
             bytes => bytes.map(|it| String::from_utf8_lossy(&it).replace("\r\n", "\n")),
         };
-        let mut list = KeyList { keys: Vec::new(), mistake: text.clone().err() };
+        let mut list = KeyList { keys: BTreeSet::new(), mistake: text.clone().err() };
         let folder = path.parent().unwrap_or(Path::new(""));
         for (line, number) in text.unwrap_or_default().split(['\n', '\r']).zip(1_u64..) {
             // Files that were joined have a mark at the start of each.
@@ -82,7 +99,7 @@ impl KeyList {
                 Ok(key) => {
                     let is_repeat = list.keys.iter().any(|it| it.id == key.id);
                     let mistake = format!("the access key {} is listed twice", key.id);
-                    list.keys.push(key);
+                    list.keys.insert(key);
                     is_repeat.then_some(mistake)
                 }
                 Err(mistake) => Some(mistake),
