@@ -1,5 +1,9 @@
-"""`caseless_disk.py BENEATH TOP` mounts a folder that keeps the case of names, but ignores it."""
+"""`caseless_disk.py BENEATH TOP` mounts a folder that keeps the case of names, but ignores it.
 
+Like exFAT, it also allows no colon.
+"""
+
+import errno
 import os
 import sys
 
@@ -15,6 +19,12 @@ def real(path):
     return found
 
 
+def allowed(path: str) -> str:
+    if ":" in path:
+        raise fuse.FuseOSError(errno.EINVAL)
+    return real(path)
+
+
 class Caseless(fuse.Operations):
     def getattr(self, path, _=None):
         status = os.lstat(real(path))
@@ -24,10 +34,10 @@ class Caseless(fuse.Operations):
         return os.listdir(real(path))
 
     def mkdir(self, path, mode):
-        os.mkdir(real(path), mode)
+        os.mkdir(allowed(path), mode)
 
     def create(self, path, mode, _=None):
-        return os.open(real(path), os.O_RDWR | os.O_CREAT | os.O_EXCL, mode)
+        return os.open(allowed(path), os.O_RDWR | os.O_CREAT | os.O_EXCL, mode)
 
     def open(self, path, flags):
         return os.open(real(path), flags & os.O_ACCMODE)
@@ -42,7 +52,7 @@ class Caseless(fuse.Operations):
         os.close(file)
 
     def rename(self, old, new):
-        os.rename(real(old), real(new))
+        os.rename(real(old), allowed(new))
 
     def unlink(self, path):
         os.unlink(real(path))

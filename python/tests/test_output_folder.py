@@ -81,6 +81,21 @@ def test_names_that_a_disk_takes_for_one_are_not_merged(
         assert all(it.read_text() == str(it.relative_to(caseless)) for it in files)
 
 
+def test_a_name_that_a_disk_refuses_stops_no_other_file(cluster, client, run, caseless):
+    put_own_names(client, run, "12:00.log", "12:01/0", "frame")
+    assert status_of(cluster, "get", "-r", run, "-o", caseless, "--jobs", 1) == 2
+    assert [it.name for it in caseless.iterdir()] == ["frame"]
+
+
+def test_a_dash_is_never_a_folder(cluster, client, run, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    (tmp_path / "-").mkdir()
+    (tmp_path / "-/stray").write_text("stray")
+    cluster.command("put", f"{run}/0", "-", input=b"piped")
+    assert client.get(f"{run}/0") == b"piped"
+    assert status_of(cluster, "get", "-r", run, "-o", "-") == 2
+
+
 def test_a_closed_pipe_does_not_hide_a_failure(cluster, client, run, tmp_path):
     put_own_names(client, run, "a", "a/b")
     reading, writing = os.pipe()

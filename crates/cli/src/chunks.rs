@@ -15,7 +15,7 @@ use crate::connection::{Connection, Patience, run_tasks};
 use crate::exit::bad_input;
 use crate::folders::{self, Parallel};
 use crate::gaps::{self, Expectation};
-use crate::listing::{note_retired, pages, unreadable};
+use crate::listing::{check_prefix, note_retired, pages, unreadable};
 use crate::{local_files, output, quota};
 
 /// How `put`, `locate` and `ls` describe a file. If it has parts, the holders are its manifest's.
@@ -88,12 +88,13 @@ pub struct Put {
 impl Put {
     pub fn run(mut self, connection: &Connection, json: bool) -> Result<()> {
         let file = connection.file()?;
-        if self.id.as_str().ends_with('/') && !self.file.is_dir() {
+        let is_folder = self.file.as_os_str() != "-" && self.file.is_dir();
+        if self.id.as_str().ends_with('/') && !is_folder {
             let name = self.file.file_name().filter(|_| self.file != Path::new("-"));
             let name = name.ok_or_else(|| bad_input("add a name after the ID's last slash"))?;
             self.id = folders::id_of(&Run::new(self.id.as_str())?, name.as_ref())?;
         }
-        let input = (!self.file.is_dir()).then(|| local_files::open(&self.file)).transpose()?;
+        let input = (!is_folder).then(|| local_files::open(&self.file)).transpose()?;
         let options = Options {
             timeout: self.patience.timeout,
             rate_limit_bits: self.rate_limit.map(|mbit| u64::from(mbit) * 1_000_000),
@@ -155,6 +156,9 @@ impl Get {
     pub fn run(self, connection: &Connection, json: bool) -> Result<()> {
         let files = Files::new(connection.connect(self.patience.timeout)?);
         if let Some(folder) = self.output.as_ref().filter(|_| self.recursive) {
+            if folder.as_os_str() == "-" {
+                return Err(bad_input("a run cannot go to standard output; give -o a folder"));
+            }
             let run = Run::new(self.id.as_str())?;
             return folders::get(&files, &run, folder, &self.parallel, json);
         }
@@ -220,9 +224,7 @@ pub struct Ls {
 impl Ls {
     /// Prints page by page: a shift has more IDs than fit in memory.
     pub fn run(self, connection: &Connection, json: bool) -> Result<()> {
-        if !self.prefix.is_empty() {
-            ChunkId::new(&self.prefix)?;
-        }
+        check_prefix(&self.prefix)?;
         let files = Files::new(connection.connect(self.patience.timeout)?);
         if self.missing {
             return gaps::report(&files, &Run::new(&self.prefix)?, &self.expectation, json);

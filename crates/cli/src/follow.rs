@@ -9,6 +9,7 @@ use serde_json::json;
 
 use crate::connection::{Connection, Patience};
 use crate::groups::Work;
+use crate::listing::check_prefix;
 use crate::output;
 
 #[derive(clap::Args)]
@@ -45,6 +46,7 @@ impl Follow {
             let work = Work { run, group, only_new: self.new, count, command: self.command, json };
             return work.run(&connection.connect(self.patience.timeout)?);
         }
+        check_prefix(&self.prefix)?;
         let start = if self.new { Cursor::Newest } else { Cursor::Oldest };
         let from = self.cursor.map_or(start, Cursor::At);
         let mut follower = connection.connect(self.patience.timeout)?.follow(&self.prefix, from);

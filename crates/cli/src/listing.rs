@@ -7,6 +7,14 @@ use chunkcast_files::{Files, Page};
 
 use crate::output;
 
+/// Refuses one with which no ID can start.
+pub fn check_prefix(prefix: &str) -> Result<()> {
+    if !prefix.is_empty() {
+        ChunkId::new(prefix)?;
+    }
+    Ok(())
+}
+
 /// At least one page of what `list` gives after an ID. An error is the last item.
 pub fn pages<T, F: Future<Output = Result<Page<T>, Error>>>(
     list: impl Fn(Option<ChunkId>) -> F,

@@ -13,6 +13,7 @@ use std::sync::{Arc, Mutex};
 
 use anyhow::{Context, Result};
 use quick_cache::sync::Cache;
+use rustix::io::Errno;
 
 use crate::folders::lock;
 
@@ -30,6 +31,8 @@ pub enum Clash {
     Spelling,
     #[error("would be written through a link, into the place of another file")]
     Link,
+    #[error("has a name that this disk does not allow")]
+    Refused,
 }
 
 pub struct OutputFolder {
@@ -99,6 +102,9 @@ impl OutputFolder {
         match write(&path) {
             // Another job has made the folder meanwhile.
             Err(_) if path.is_dir() => Err(Clash::FileAndFolder.into()),
+            Err(error) if refuses_name(&error, path.parent().unwrap_or(&self.root)) => {
+                Err(Clash::Refused.into())
+            }
             written => written.map(|()| true),
         }
     }
@@ -133,7 +139,11 @@ impl OutputFolder {
                 continue;
             }
             match fs::create_dir(&folder) {
-                Err(error) if error.kind() != ErrorKind::AlreadyExists => return Err(error.into()),
+                Err(error) if error.kind() != ErrorKind::AlreadyExists => {
+                    let error = error.into();
+                    let is_refused = refuses_name(&error, folder.parent().unwrap_or(&self.root));
+                    return Err(if is_refused { Clash::Refused.into() } else { error });
+                }
                 Err(_) if !folder.is_dir() => return Err(Clash::FileAndFolder.into()),
                 Err(_) if !self.is_listed(&folder)? => return Err(Clash::Spelling.into()),
                 _ => folders.insert(folder),
@@ -160,6 +170,15 @@ impl OutputFolder {
         let is_ascii = key.is_ascii();
         key.retain(|it| it.is_ascii_digit() || (is_ascii && it.is_ascii_alphabetic()));
         &self.name_locks[self.hasher.hash_one((folder, key)) as usize % NAME_LOCKS]
+    }
+}
+
+/// As exFAT, FAT and SMB shares do a colon, each with an error of its own.
+fn refuses_name(error: &anyhow::Error, folder: &Path) -> bool {
+    match error.downcast_ref().and_then(Errno::from_io_error) {
+        Some(Errno::INVAL | Errno::ILSEQ | Errno::NAMETOOLONG) => true,
+        Some(Errno::NOENT) => folder.is_dir(),
+        _ => false,
     }
 }
 

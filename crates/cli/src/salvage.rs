@@ -164,16 +164,12 @@ fn save(files: &OutputFolder, copy: &Listed, bytes: &Bytes) -> Result<PathBuf> {
         let name = copy.folder().join(id);
         match files.save(&name, |path| Ok(path.exists()), write) {
             Ok(true) => return Ok(name),
-            Err(error) if !error.is::<Clash>() && !is_bad_name(&error) => return Err(error),
+            Err(error) if !error.is::<Clash>() => return Err(error),
             _ => {}
         }
     }
     let name = Path::new("by-digest").join(&copy.digest);
     files.save(&name, |path| Ok(path.exists()), write).and(Ok(name))
-}
-
-fn is_bad_name(error: &anyhow::Error) -> bool {
-    error.downcast_ref().map(std::io::Error::kind) == Some(std::io::ErrorKind::InvalidFilename)
 }
 
 fn put_back(client: &Client, folder: &Path, prefix: &str, json: bool) -> Result<()> {

@@ -248,15 +248,39 @@ struct Frames {
     series: Series,
     modules: RangeInclusive<u16>,
     numbers: RangeInclusive<u64>,
-    /// How many to read next. Their size shows only as they come.
+    /// How many may fit into the next batch, going by the last.
     batch: usize,
+}
+
+impl Frames {
+    /// Takes the numbers of the next batch, which has one frame at least.
+    fn take_batch(&mut self) -> Result<Vec<u64>, Error> {
+        let (first, mut count) =
+            (*self.numbers.start(), self.numbers.clone().take(self.batch).count());
+        if count > 1 && self.series.description().frame_bytes().is_none() {
+            let mut sizes = vec![0; count];
+            for module in self.modules.clone() {
+                let parts =
+                    block_on(self.series.sizes(module, first..first.saturating_add(count as u64)))?;
+                sizes
+                    .iter_mut()
+                    .zip(parts)
+                    .for_each(|(sum, part)| *sum += part.unwrap_or(0) as usize);
+            }
+            let fitting = sizes
+                .iter()
+                .scan(BATCH_BYTES, |left, &size| left.checked_sub(size).map(|it| *left = it));
+            count = fitting.count().max(1);
+        }
+        Ok(self.numbers.by_ref().take(count).collect())
+    }
 }
 
 impl Source for Frames {
     type Error = Error;
 
     fn next(&mut self) -> Result<Option<Bytes>, Error> {
-        let numbers = Vec::from_iter(self.numbers.by_ref().take(self.batch));
+        let numbers = self.take_batch()?;
         let read = |module| block_on(self.series.read(module, numbers.iter().copied()));
         let modules = self.modules.clone().map(read).collect::<Result<Vec<_>, _>>()?;
         let mut parts = Vec::new();
@@ -268,7 +292,7 @@ impl Source for Frames {
             }
         }
         let bytes = parts.concat();
-        let fitting = self.batch * BATCH_BYTES / bytes.len().max(1);
+        let fitting = numbers.len() * BATCH_BYTES / bytes.len().max(1);
         self.batch = fitting.clamp(1, MAX_BATCH_FRAMES.min(8 * self.batch));
         Ok((!numbers.is_empty()).then(|| bytes.into()))
     }

@@ -50,6 +50,18 @@ impl Name<'_> {
         )
     }
 
+    /// Keeps the folder in which the index lies and the other numbers, and has `*` for all other text.
+    pub fn loose_pattern(&self, index: usize) -> String {
+        let folder = self.text[..self.numbers[index].start].rfind('/').map_or(0, |it| it + 1);
+        let mut pattern = format!("{}*", &self.text[..folder]);
+        for (position, number) in self.numbers.iter().enumerate().filter(|it| it.1.start >= folder)
+        {
+            pattern += if position == index { "#" } else { &self.text[number.start..number.end] };
+            pattern += "*";
+        }
+        pattern
+    }
+
     fn replace_numbers(&self, replacement: impl Fn(usize) -> Option<&'static str>) -> String {
         let mut replaced = String::new();
         let mut copied = 0;

@@ -16,6 +16,8 @@ use super::{Expectation, Gap};
 
 /// The series of all numbered names that resemble no other, such as those with a random suffix.
 const IRREGULAR: &str = "*#*";
+/// Numbers that have more values together count frames, not scans.
+const MAX_SCANS: u64 = 1 << 16;
 
 #[derive(Default)]
 pub struct GapScan {
@@ -24,6 +26,9 @@ pub struct GapScan {
     /// Numbers of several shapes together, in case those are one series whose text varies. They
     /// would repeat the gaps of the series, so they count only if those have none.
     pools: BTreeMap<(String, usize), Indices>,
+    /// The same for each scan by itself, since one scan fills the gaps of another in `pools`. They count
+    /// only if those have none either.
+    scans: BTreeMap<(String, usize), Indices>,
     /// A name of a shape to which `--expect` could not be applied, and its likeliest pattern.
     pub ambiguous: Option<(String, String)>,
 }
@@ -47,6 +52,26 @@ impl GapScan {
             let before: Vec<_> = shape.split('\0').take(position + 1).collect();
             let pool = (format!("{}#*", before.join("*")), 0);
             self.pools.entry(pool).or_default().add(name.numbers[position].value);
+        }
+    }
+
+    /// A scan is told by all that comes before a number.
+    fn add_to_scans(&mut self, name: &Name, grid: &Grid, positions: &[usize]) {
+        for &position in positions {
+            let earlier = grid.sides[..position].iter().map(|it| it.values.count);
+            if position > 0 && earlier.fold(1, u64::saturating_mul) <= MAX_SCANS {
+                let Number { start, value, .. } = name.numbers[position];
+                self.scans.entry((format!("{}#*", &name.text[..start]), 0)).or_default().add(value);
+            }
+        }
+    }
+
+    /// For a name that resembles no other, a scan is told by its folder and its other numbers.
+    fn add_irregular(&mut self, name: &Name, positions: &[usize]) {
+        for &position in positions {
+            let value = name.numbers[position].value;
+            self.pools.entry((IRREGULAR.into(), position)).or_default().add(value);
+            self.scans.entry((name.loose_pattern(position), position)).or_default().add(value);
         }
     }
 
@@ -166,10 +191,9 @@ fn place(gap_scan: &mut GapScan, name: &Name, grid: &Grid, expect: Option<&Range
     let positions = grid.positions(name);
     let Some(&last) = positions.iter().max_by_key(|&&it| grid.varies(it)) else { return };
     gap_scan.add_to_pools(name, positions.iter().copied());
+    gap_scan.add_to_scans(name, grid, &positions);
     if !grid.varies(last) && expect.is_none() {
-        for &position in &positions {
-            gap_scan.pools.entry((IRREGULAR.into(), position)).or_default().add(values[position]);
-        }
+        gap_scan.add_irregular(name, &positions);
         return gap_scan.add(IRREGULAR.into(), "", values[last], values[last]..=values[last]);
     }
 
@@ -235,8 +259,10 @@ pub fn gaps_of(gap_scan: &GapScan) -> Vec<Gap> {
     for ((pattern, _), Series { indices, expected }) in &gap_scan.series {
         gaps.extend(in_series(pattern, indices, Some(expected.clone())));
     }
-    if gaps.is_empty() {
-        gaps.extend(gap_scan.pools.iter().flat_map(|(key, pool)| in_series(&key.0, pool, None)));
+    for pools in [&gap_scan.pools, &gap_scan.scans] {
+        if gaps.is_empty() {
+            gaps.extend(pools.iter().flat_map(|(key, pool)| in_series(&key.0, pool, None)));
+        }
     }
     gaps
 }

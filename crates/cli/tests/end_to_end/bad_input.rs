@@ -19,6 +19,7 @@ fn bad_chunks_are_refused_before_any_server_is_asked() {
     run("put run/1 absent").fails(2, "check the path");
     run(&format!("put {} -", "x".repeat(257))).fails(2, "shorten it");
     run("get bell\x07").fails(2, "remove it");
+    run("follow bell\x07").fails(2, "remove it");
     run("get run/1 --timeout soon").fails(2, "give seconds");
     run("get run/1 --host attic").fails(2, "writer:0");
     run("put run/1 - --transport wide").fails(2, "--transport fanout");

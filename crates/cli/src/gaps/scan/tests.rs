@@ -54,6 +54,20 @@ fn no_way_of_naming_frames_hides_a_gap() {
 }
 
 #[test]
+fn no_scan_fills_the_gap_of_another_whose_names_have_random_text() {
+    for (names, expected) in [
+        ("s1/1_a s1/3_b s2/1_c s2/2_d s2/3_e", "s1/#* 2-2, s1/*#* 2-2"),
+        ("s1/1_a s1/2_a s1/4_b s2/1_c s2/2_c s2/3_d s2/4_d", "s1/#* 3-3"),
+        ("s1/a_1 s1/b_3 s2/c_1 s2/d_2 s2/e_3", "s1/*#* 2-2"),
+        ("dark/a_1 dark/b_3 flat/c_1 flat/d_2 flat/e_3", "dark/*#* 2-2"),
+        ("1_s1_a 3_s1_b 1_s2_c 2_s2_d 3_s2_e", "*#*1* 2-2"),
+        ("s1/1_a s1/2_b s2/1_c s2/2_d s2/3_e", ""),
+    ] {
+        assert_eq!(gaps(names, None, None), expected, "{names}");
+    }
+}
+
+#[test]
 fn a_whole_run_raises_no_alarm() {
     assert_eq!(gaps("x_7_master.h5 x_7_data_01.h5 x_7_data_02.h5 notes", None, None), "");
     assert_eq!(gaps("s1/1 s1/2 s1/3 s2/1 s2/2 s2/3", None, None), "");
