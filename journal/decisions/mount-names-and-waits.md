@@ -41,7 +41,7 @@ NFS heeds only fatal ones, which would leave Ctrl-C useless in Python. The kerne
 | Never unmount at a signal | Every Ctrl-C leaves a broken folder |
 | **Stay if Zarr has read the mount** | It goes by the names of Zarr's files |
 | Looping symbolic links in the bare folder | A mirror would copy them over its folders |
-| Hand `/dev/fuse` to the next process | Not built. Alone it would cover a crash, but it needs a process that outlives the mount, and calls would hang if no successor came |
+| Hand `/dev/fuse` to the next process | Not built. Alone it would cover a crash, but it needs a process that outlives the mount, and calls would hang if no successor came. A simpler form is untried: that process only holds the calls, and says `ESTALE` once the next mount is in place |
 
 No error stops HDF5, so a signal waits until no stored HDF5 file is open.
 
@@ -57,4 +57,5 @@ Five servers on tmpfs and three cores of a busy machine, in three alternating ru
 
 - A file's lookup asks the voters two questions at once, where it asked one. A name that is absent takes three.
 - A program that reads a chunk with no holder left waits until it gets a signal. So does one that asks for an unknown name in a doubtful run.
+- A folder's time follows commits at any depth, so `tar` of a visit with a running scan says that its folders have changed.
 - A file whose name a folder has changes its path, and a retired plain run has a stray `RUN.h5` and `RUN.nxs`.

@@ -7,7 +7,6 @@
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-use chunkcast_client::Wait;
 use quick_cache::sync::Cache;
 use tokio::time::timeout;
 
@@ -124,14 +123,9 @@ impl Lookups {
             None => match timeout(LOOKUP_PATIENCE, self.tree.find(folder, name)).await {
                 Ok(Ok(node)) => node.map(Arc::new),
                 Ok(Err(error)) if !error.is_transient() => return Err(error),
-                // A listing has guessed at this name, and those who take every name must not hang on it.
-                Ok(Err(error))
-                    if error.wait == Some(Wait::Archive)
-                        && let Some(guess) = known(identity_of_unreadable(&id)) =>
-                {
-                    Some(guess)
-                }
-                _ => Some(Node::Undecided { prefix }.into()),
+                // A listing may have guessed at this name. Those who take every name must not hang on it.
+                _ => known(identity_of_unreadable(&id))
+                    .or_else(|| Some(Node::Undecided { prefix }.into())),
             },
         };
         if let Some(node) = node.clone().filter(|it| it.growing().is_some())

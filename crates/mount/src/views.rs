@@ -85,9 +85,7 @@ impl Views {
         let summary = match self.files.client().run_state(run.clone()).await.map_err(Error::from) {
             Ok(state) if state.summary.stage == RunStage::Retired => Err(ClusterError::Retired)?,
             Ok(state) => state.summary,
-            Err(error) if error.is_transient() => {
-                return self.to_the_end(run).await?.map(Some).ok_or(error);
-            }
+            Err(error) if error.is_transient() => return self.to_the_end(run, error).await,
             Err(error) => return Err(error),
         };
         // A survey that is under way may have begun before this call, but the next has not.
@@ -128,8 +126,8 @@ impl Views {
         }
     }
 
-    /// A finished series, from chunks that are read by their IDs. `None` if that is not enough.
-    async fn to_the_end(&self, run: &Run) -> Answer<Arc<View>> {
+    /// A finished series, from chunks that are read by their IDs. If that is not enough, it is `error`.
+    async fn to_the_end(&self, run: &Run, error: Error) -> Answer<Arc<View>> {
         let Some(frames) = self.frames(run).await? else { return Ok(None) };
         let (end, last) = (frames.stored_end().await?, self.last(run));
         let is_finished =
@@ -137,7 +135,7 @@ impl Views {
         if let Some(view) = last.filter(is_finished) {
             return Ok(Some(view));
         }
-        let Some(end) = end else { return Ok(None) };
+        let end = end.ok_or(error)?;
         let (extent, founding) =
             (Extent { frames: end, sizes: None }, self.files.client().founding());
         let view = Arc::new(View::new(frames, extent, None, founding)?);
