@@ -324,13 +324,13 @@ def test_an_absolute_name_counts_only_in_the_masters_own_folder(
 
 @pytest.mark.parametrize("layout", ["odin", "eiger"])
 def test_a_master_gives_its_pixels_with_no_descriptor_free(client, run, layout):
+    def read():
+        resource.setrlimit(resource.RLIMIT_NOFILE, (0, 0))
+        os._exit(not np.array_equal(h5["virtual"], PIXELS))
+
     with client.staging(run) as folder:
         write(folder, layout)
-    limits = resource.getrlimit(resource.RLIMIT_NOFILE)
     with open_master(client, f"{run}/master.h5") as h5:
-        resource.setrlimit(resource.RLIMIT_NOFILE, (0, limits[1]))
-        try:
-            read = h5["virtual"][:]
-        finally:
-            resource.setrlimit(resource.RLIMIT_NOFILE, limits)
-    assert np.array_equal(read, PIXELS)
+        (child := multiprocessing.get_context("fork").Process(target=read)).start()
+        child.join()
+    assert child.exitcode == 0
