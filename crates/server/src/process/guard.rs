@@ -10,10 +10,10 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use chunkcast_net::Credential;
 use chunkcast_wire::{
-    Control, Core, Destination, DiskNumber, Grant, KeyFingerprint, Lapse, MAX_PAGE_RESTRICTIONS,
-    Message, NetOut, Outbox, Pieces, Refusal, Rekeying, Reply, Request, RestrictionGossip,
-    Restrictions, Role, ServerId, SignedRestriction, Source, StreamEvent, StreamId, StreamOp, Time,
-    TransferId,
+    CatalogueSynced, Control, Core, Destination, DiskNumber, Grant, KeyFingerprint, Lapse,
+    MAX_PAGE_RESTRICTIONS, Message, NetOut, Outbox, Pieces, Refusal, Rekeying, Reply, Request,
+    RestrictionGossip, Restrictions, Role, ServerId, SignedRestriction, Source, StreamEvent,
+    StreamId, StreamOp, Time, TransferId,
 };
 
 use super::cookies::Cookies;
@@ -69,6 +69,8 @@ pub struct Guard<C> {
     unsaved: Vec<(StreamId, u64, u64)>,
     review_at: Time,
     is_usurper: bool,
+    /// Some peer may have a `synced`.
+    has_synced: bool,
     cookies: Cookies,
 }
 
@@ -80,6 +82,8 @@ struct Peer {
     pass: Option<Pass>,
     /// Which datagram key a client has.
     claim: Option<Rekeying>,
+    /// The core's last [`Message::Synced`] for this voter, while it is held back.
+    synced: Option<CatalogueSynced>,
 }
 
 /// Fetching the restrictions that a peer has and this process lacks, from the first place to the last.
@@ -151,6 +155,7 @@ impl<C: Guarded> Guard<C> {
             unsaved,
             review_at,
             is_usurper,
+            has_synced: false,
             cookies: Cookies::new(chunkcast_net::random()),
         }
     }
@@ -173,7 +178,28 @@ impl<C: Guarded> Guard<C> {
                 _ => {}
             }
         }
+        self.hold_back_synced(earlier, &mut out.net);
         result
+    }
+
+    /// By `Synced` a server comes to count toward a majority, and every majority must have each revocation.
+    /// So it waits until this process has saved those of its voter.
+    fn hold_back_synced(&mut self, earlier: usize, net: &mut NetOut) {
+        let is_synced = |it: &mut (_, StreamOp)| matches!(it.1, StreamOp::Send(Message::Synced(_)));
+        for (stream, op) in net.stream_ops.extract_if(earlier.., is_synced) {
+            if let (Some(peer), StreamOp::Send(Message::Synced(it))) =
+                (self.peers.get_mut(&stream), op)
+            {
+                (peer.synced, self.has_synced) = (Some(it), true);
+            }
+        }
+        if self.has_synced && !self.shared.is_saving() {
+            for (&stream, peer) in self.peers.iter_mut().filter(|it| it.1.pass == Some(Pass::Idle))
+            {
+                peer.synced.take().into_iter().for_each(|it| net.send(stream, Message::Synced(it)));
+            }
+            self.has_synced = self.peers.values().any(|it| it.synced.is_some());
+        }
     }
 
     /// Returns whether the stream is let in.
@@ -337,8 +363,14 @@ impl<C: Guarded> Core for Guard<C> {
     ) {
         let is_for_core = match &mut event {
             StreamEvent::Up { peer, key, grant } => {
-                let peer =
-                    Peer { role: *peer, key: *key, grant: grant.clone(), pass: None, claim: None };
+                let peer = Peer {
+                    role: *peer,
+                    key: *key,
+                    grant: grant.clone(),
+                    pass: None,
+                    claim: None,
+                    synced: None,
+                };
                 self.on_up(now, stream, peer, &mut out.net)
             }
             StreamEvent::Message(message) => self.on_message(stream, message, &mut out.net),
@@ -406,10 +438,14 @@ impl<C: Guarded> Core for Guard<C> {
         }
         let wake = self.with_core(out, |core, out| core.poll(now, out)).min(self.review_at);
         self.cookies.screen(now, &mut out.net.transmits);
-        if self.unsaved.is_empty() { wake } else { wake.min(now + LOOK_FOR_SAVE_EVERY) }
+        let awaits_save = !self.unsaved.is_empty() || self.has_synced;
+        if awaits_save { wake.min(now + LOOK_FOR_SAVE_EVERY) } else { wake }
     }
 
     fn gather_for(&self) -> Duration {
         self.core.gather_for()
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -35,6 +35,8 @@ struct Shared {
     version: AtomicU64,
     /// The newest version that each disk has.
     saved: BTreeMap<DiskNumber, AtomicU64>,
+    /// The newest that any disk has saved, or has failed to.
+    tried: AtomicU64,
 }
 
 impl SharedRestrictions {
@@ -64,12 +66,20 @@ impl SharedRestrictions {
             copies.into_iter().map(|copy| copy.sort_out(&verifier)).unzip();
         let mut former = Restrictions::default();
         others.into_iter().flatten().for_each(|signed| former.add(signed));
-        let (current, changed, version) = Default::default();
+        let (current, changed, version, tried) = Default::default();
         let saved = folders.iter().map(|&(disk, ..)| (disk, AtomicU64::new(0))).collect();
         let former_quotas = former.quotas().clone();
         let on_withdrawal = Box::new(on_withdrawal);
-        let shared =
-            Shared { verifier, on_withdrawal, current, former_quotas, changed, version, saved };
+        let shared = Shared {
+            verifier,
+            on_withdrawal,
+            current,
+            former_quotas,
+            changed,
+            version,
+            saved,
+            tried,
+        };
         let shared = SharedRestrictions(Arc::new(shared));
         genuine.into_iter().for_each(|copy| shared.add_genuine(copy));
         for (disk, folder, format) in folders {
@@ -98,6 +108,11 @@ impl SharedRestrictions {
     pub fn is_saved(&self, version: u64, is_working: impl Fn(DiskNumber) -> bool) -> bool {
         let working = self.0.saved.iter().filter(|&(&disk, _)| is_working(disk));
         working.map(|(_, saved)| saved.load(SeqCst)).min().is_some_and(|oldest| oldest >= version)
+    }
+
+    /// Whether no disk has had its chance to save the newest.
+    pub fn is_saving(&self) -> bool {
+        self.0.tried.load(SeqCst) < self.version()
     }
 
     /// Adds those that an admin has signed, and returns whether that is all of them.
@@ -147,7 +162,9 @@ impl SharedRestrictions {
                     signature,
                 }
             });
-            match file::write(folder, format, current.iter().cloned().chain(unsigned)) {
+            let written = file::write(folder, format, current.iter().cloned().chain(unsigned));
+            self.0.tried.fetch_max(version, SeqCst);
+            match written {
                 Ok(()) => {
                     saved = version;
                     self.0.saved[&disk].store(version, SeqCst);
