@@ -26,7 +26,7 @@ pub struct Request {
     pub token: u64,
     pub id: ChunkId,
     pub action: Action,
-    /// For a write this outlasts the drain, so a client gives up only when it is refused.
+    /// By default a write's outlasts the drain, so a client gives up only when it is refused.
     pub timeout: Duration,
 }
 
@@ -48,6 +48,8 @@ pub struct Load {
     /// How long a frame may wait before it is lost.
     buffer: Nanos,
     has_lost_frame: bool,
+    write_timeout: Option<Duration>,
+    read_timeout: Duration,
     tokens: u64,
     open: SerialMap<(Task, Nanos)>,
     answered: Vec<Answered>,
@@ -103,6 +105,9 @@ impl Load {
             drain_end: workload.drain_end_ns(),
             buffer: nanos(workload.buffer_s),
             has_lost_frame: false,
+            write_timeout: Some(Duration::from_nanos(nanos(workload.writers.timeout_s)))
+                .filter(|it| !it.is_zero()),
+            read_timeout: Duration::from_nanos(nanos(workload.readers.timeout_s)),
             tokens: 0,
             open: SerialMap::default(),
             answered: Vec::new(),
@@ -142,9 +147,9 @@ impl Load {
         let (task, timeout) = match &mut self.role {
             Role::Writer(writer) => (
                 Task::Write(writer.next(now)?),
-                Duration::from_nanos(self.drain_end - now + SECOND),
+                self.write_timeout.unwrap_or(Duration::from_nanos(self.drain_end - now + SECOND)),
             ),
-            Role::Reader(reader) => (Task::Read(reader.next(now)?), READ_TIMEOUT),
+            Role::Reader(reader) => (Task::Read(reader.next(now)?), self.read_timeout),
             Role::Operator(operator) => (Task::Order(operator.next(now)?), READ_TIMEOUT),
             Role::Idle => return None,
         };

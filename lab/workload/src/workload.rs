@@ -175,6 +175,8 @@ pub struct Writers {
     pub share_transfers: bool,
     /// Each run is a series, whose writers take turns. Every count and check is then of its frames.
     pub series: bool,
+    /// If this is not 0, each write has so long, and one that fails is not sent again.
+    pub timeout_s: f64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -191,6 +193,7 @@ pub struct Readers {
     pub zipf: f64,
     /// Reads of IDs in flight or never written.
     pub absent_share: f64,
+    pub timeout_s: f64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -331,6 +334,7 @@ impl Default for Writers {
             resend_after_ms: 0.0,
             share_transfers: true,
             series: false,
+            timeout_s: 0.0,
         }
     }
 }
@@ -345,6 +349,7 @@ impl Default for Readers {
             pick: Pick::Latest,
             zipf: 1.1,
             absent_share: 0.0,
+            timeout_s: crate::READ_TIMEOUT.as_secs_f64(),
         }
     }
 }

@@ -106,6 +106,12 @@ pub struct Delivery<P> {
     pub(super) flight: Arc<Flight<P>>,
 }
 
+impl<P> Clone for Delivery<P> {
+    fn clone(&self) -> Delivery<P> {
+        Delivery { packets: self.packets.clone(), flight: self.flight.clone(), ..*self }
+    }
+}
+
 impl<P> Delivery<P> {
     /// Takes in `next`, if that holds the packets that follow these to the same node.
     pub(crate) fn absorb(&mut self, next: &Delivery<P>) -> bool {

@@ -110,7 +110,8 @@ impl Writer {
 
     pub fn answered(&mut self, now: Nanos, write: &Write, outcome: &Outcome) {
         self.now = now;
-        if !outcome.settles() && !matches!(outcome, Outcome::Failed(_)) {
+        let gives_up = self.plan.writers.timeout_s > 0.0 || matches!(outcome, Outcome::Failed(_));
+        if !outcome.settles() && !gives_up {
             let again = Write { backoff: (write.backoff * 2).min(MAX_BACKOFF), ..write.clone() };
             self.waiting.entry(now + write.backoff).or_default().push_back(again);
             return;

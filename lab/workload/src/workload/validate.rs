@@ -71,6 +71,8 @@ impl Workload {
             ("writers.on_ms", writers.on_ms, rate.clone()),
             ("writers.off_ms", writers.off_ms, rate.clone()),
             ("writers.resend_after_ms", writers.resend_after_ms, rate.clone()),
+            ("writers.timeout_s", writers.timeout_s, 0.0..=3600.0),
+            ("readers.timeout_s", readers.timeout_s, 0.001..=3600.0),
             ("writers.rate_limit_mbit", writers.rate_limit_mbit, rate),
             ("writers.retry_share", writers.retry_share, share.clone()),
             ("writers.conflict_share", writers.conflict_share, 0.0..=1.0 - writers.retry_share),
