@@ -12,6 +12,7 @@ mod applier;
 mod cadence;
 mod channel;
 mod check_pace;
+mod claim_delays;
 mod connections;
 mod counts;
 mod deferral;

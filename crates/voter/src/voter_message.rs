@@ -114,6 +114,10 @@ pub(crate) enum VoterMessage {
     Shortages(Vec<ServerId>),
     /// From version 2 on, on each tick: the voters that have greeted the sender from other addresses than the map's.
     Moved(Vec<(ServerId, Addr)>),
+    /// To the leader, from version 2 on, while claims come: see [`chunkcast_wire::LogQueue`].
+    LogQueue {
+        micros: u32,
+    },
 }
 
 /// The log that a voter belongs to. Every log that `init` makes has the same seats, so the seats do
@@ -138,6 +142,7 @@ impl VoterMessage {
             VoterMessage::Alive { .. }
             | VoterMessage::Sessions(_)
             | VoterMessage::Shortages(_)
+            | VoterMessage::LogQueue { .. }
             | VoterMessage::ShortOfSpace(_)
             | VoterMessage::HasRoom
             | VoterMessage::Hindered(_)

@@ -9,7 +9,9 @@ use std::time::Duration;
 use ahash::HashMap;
 use chunkcast_links::ClaimWindow;
 use chunkcast_wire::plant::{Flaw, planted};
-use chunkcast_wire::{Chunk, Claim, ClaimKind, DiskNumber, Outcome, SerialMap, Time, timeouts};
+use chunkcast_wire::{
+    Chunk, Claim, ClaimKind, DiskNumber, LogQueue, Outcome, SerialMap, Time, timeouts,
+};
 
 use super::claim_numbers::{ClaimNumbers, serial_of};
 
@@ -32,6 +34,7 @@ pub struct OpenClaims {
     /// Those that the log has counted, with the time at which to ask about each again.
     pending: SerialMap<(Open, Time)>,
     pub window: ClaimWindow,
+    pub log_queue: LogQueue,
     last_number: u64,
     /// What the log knows them by.
     sent: ClaimNumbers,
@@ -102,8 +105,9 @@ impl OpenClaims {
         self.sent.settle_through(number);
         let number = serial_of(number);
         let first_answer = self.unanswered.remove(number);
-        if first_answer.is_some() {
+        if let Some((_, sent_at)) = &first_answer {
             self.window.on_answer(now);
+            self.log_queue.on_answer(now, now - *sent_at);
         }
         let (open, _) = first_answer.or_else(|| self.pending.remove(number))?;
         if outcome != Outcome::Pending {

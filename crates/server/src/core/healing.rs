@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use chunkcast_wire::{NetOut, Time};
+use chunkcast_wire::{NetOut, Pressure, Time};
 
 use super::ServerCore;
 use super::boost::Boost;
@@ -15,6 +15,8 @@ const YIELD_TO_INGEST: u64 = 4;
 /// With this, rebuilding takes a fifth of the link. A server that no writer uses just then cannot tell that
 /// an uplink is full, and at that rate all together do not fill one that is oversubscribed four to one.
 const MAX_BOOST_ON_THE_NETWORK: f64 = 2.5;
+/// In a large cluster a server may go for seconds without a chunk of a busy writer's.
+const WRITERS_LAST: Duration = Duration::from_secs(10);
 /// How long a routine scrub may take. It ends within a month even if it yields all the time.
 const SCRUB_PERIOD: Duration = Duration::from_secs(7 * 24 * 3600);
 /// No disk notices this much, so a server that holds little goes round sooner.
@@ -32,6 +34,7 @@ pub struct Healing {
     /// The count of damaged copies for which a scrub has been requested.
     damage_seen: u64,
     awaits_orders_until: Time,
+    writers_until: Time,
 }
 
 impl Healing {
@@ -43,13 +46,25 @@ impl Healing {
             boost: Boost::default(),
             damage_seen: 0,
             awaits_orders_until: now + WAIT_FOR_ORDERS,
+            writers_until: Time::ZERO,
         }
+    }
+
+    /// A writer's chunk has come to this server.
+    pub fn on_ingest(&mut self, now: Time) {
+        self.rebuilder.on_ingest(now);
+        self.writers_until = now + WRITERS_LAST;
     }
 }
 
 impl ServerCore {
     /// Returns when to call again.
     pub(super) fn heal(&mut self, now: Time, net: &mut NetOut) -> Time {
+        // No writer uses a draining server, and nobody waits for its walk.
+        let has_writers = now < self.healing.writers_until
+            || self.healing.scrubber.scrub_reason() == Some(ScrubReason::Release);
+        let pressure = Pressure { log_queue: self.copies.claims.log_queue.delay(now), has_writers };
+        self.healing.scrubber.set_pressure(pressure, self.attachment.map().members.len());
         if let Some((scrub_reason, walk)) = self.healing.scrubber.take_finished(now, &self.copies) {
             if let ScrubReason::Reclaim { expiries } | ScrubReason::Report { expiries } =
                 scrub_reason

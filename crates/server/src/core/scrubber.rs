@@ -12,7 +12,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use chunkcast_store::{Copy, Job};
-use chunkcast_wire::{Advance, AdvanceMeter, Chunk, Space, Time};
+use chunkcast_wire::{Advance, AdvanceMeter, Chunk, Pressure, Space, SpareWindow, Time};
 
 use super::copies::{Copies, Want};
 use super::jobs::{Disks, Jobs, Purpose};
@@ -27,6 +27,9 @@ const MIN_RECORD_BYTES: u32 = 256;
 /// 600 of them take under a third of what the log can order, and a quarter of that beside ingest.
 const MIN_RENEWAL_CHARGE_BYTES: u32 = 1 << 20;
 const MAX_OPEN: usize = 64;
+/// All servers may walk at once. Those that claim divide so many open copies among them however slow the log is:
+/// beside writers, and with none. Each has one at least.
+const LEAST_OPEN_IN_CLUSTER: (usize, usize) = (64, 4096);
 const MAX_OPEN_BYTES: u64 = 16 << 20;
 const REST_BETWEEN_ROUTINE_WALKS: Duration = Duration::from_secs(60);
 /// A restart repeats at most this much of a walk.
@@ -88,6 +91,9 @@ pub struct Scrubber {
     /// The receipts that are being looked up.
     open_lookups: usize,
     pace: Pace,
+    /// For the walks that claim.
+    window: SpareWindow,
+    pressure: Pressure,
     walks_begun: u64,
     /// The last copy that any walk came to.
     cursor: Option<Chunk>,
@@ -107,7 +113,8 @@ struct Walk {
     after: Option<Chunk>,
     page: VecDeque<Copy>,
     listed_all: bool,
-    open: Vec<Chunk>,
+    /// With when each began.
+    open: Vec<(Chunk, Time)>,
     /// Found to have no valid receipt. No further copy is looked up while there are any.
     lacking: VecDeque<Chunk>,
     verified_bytes: u64,
@@ -127,6 +134,8 @@ impl Scrubber {
             is_yielding: false,
             open_lookups: 0,
             pace: Pace::default(),
+            window: SpareWindow::at_least(MAX_OPEN as f64),
+            pressure: Pressure::default(),
             walks_begun: 0,
             saved_cursor: cursor.clone(),
             cursor,
@@ -163,6 +172,12 @@ impl Scrubber {
 
     pub fn set_yielding(&mut self, is_yielding: bool) {
         self.is_yielding = is_yielding;
+    }
+
+    pub fn set_pressure(&mut self, pressure: Pressure, servers: usize) {
+        let (beside_writers, alone) = LEAST_OPEN_IN_CLUSTER;
+        let in_cluster = if pressure.has_writers { beside_writers } else { alone };
+        (self.pressure, self.window.least) = (pressure, in_cluster.div_ceil(servers.max(1)) as f64);
     }
 
     /// Takes the copy if it has no valid receipt.
@@ -222,10 +237,14 @@ impl Scrubber {
     /// The reason and number of the walk, if it has just ended.
     pub fn take_finished(&mut self, now: Time, copies: &Copies) -> Option<(ScrubReason, u64)> {
         let walk = self.walk.as_mut()?;
-        walk.open.retain(|chunk| match walk.scrub_reason {
-            ScrubReason::Report { .. } => copies.holds_up_report(chunk),
-            _ => copies.in_progress(chunk),
-        });
+        let open = walk.open.len();
+        let has_ended = |(chunk, _): &mut (Chunk, Time)| match walk.scrub_reason {
+            ScrubReason::Report { .. } => !copies.holds_up_report(chunk),
+            _ => !copies.in_progress(chunk),
+        };
+        for (_, began) in walk.open.extract_if(.., has_ended) {
+            self.window.on_finished(now - began, 1.0, open as f64, self.pressure);
+        }
         let is_idle = walk.open.is_empty() && walk.lacking.is_empty() && self.open_lookups == 0;
         let walk = self.walk.take_if(|walk| walk.listed_all && walk.page.is_empty() && is_idle)?;
         self.routine_at = now + REST_BETWEEN_ROUTINE_WALKS;
@@ -241,15 +260,19 @@ impl Scrubber {
         self.begin_if_due(now, copies);
         copies.may_discard = self.scrub_reason() == Some(ScrubReason::Discard);
         let Some(walk) = &mut self.walk else { return self.routine_at };
+        let most = match walk.scrub_reason.earns_receipts() {
+            true => (self.window.size() as usize).min(MAX_OPEN),
+            false => MAX_OPEN,
+        };
         let is_held = |walk: &Walk, open_lookups| match walk.lacking.is_empty() {
-            true => !walk.has_room() || walk.page.is_empty() || open_lookups >= MAX_OPEN,
-            false => !walk.has_room() || self.is_yielding,
+            true => !walk.has_room(most) || walk.page.is_empty() || open_lookups >= MAX_OPEN,
+            false => !walk.has_room(most) || self.is_yielding,
         };
         while !is_held(walk, self.open_lookups) && now >= self.pace.ready_at() {
             if let Some(chunk) = walk.lacking.pop_front() {
                 let charge = chunk.size.max(MIN_RENEWAL_CHARGE_BYTES);
                 self.pace.charge(now, charge, rates.receipts_bytes_per_s);
-                walk.open.push(chunk.clone());
+                walk.open.push((chunk.clone(), now));
                 copies.want(chunk, Want::Reclaim(Disks::ALL), jobs);
                 continue;
             }
@@ -279,7 +302,7 @@ impl Scrubber {
             let timely = rates.timely_bytes_per_s.saturating_mul(charge.into())
                 / u64::from(chunk.size.max(MIN_RECORD_BYTES));
             self.pace.charge(now, charge, rate.max(timely));
-            walk.open.push(chunk.clone());
+            walk.open.push((chunk.clone(), now));
             if walk.scrub_reason != ScrubReason::Receipts {
                 self.cursor = Some(chunk.clone());
             }
@@ -353,9 +376,9 @@ impl Scrubber {
 }
 
 impl Walk {
-    fn has_room(&self) -> bool {
-        let bytes: u64 = self.open.iter().map(|chunk| u64::from(chunk.size)).sum();
-        self.open.len() < MAX_OPEN && bytes < MAX_OPEN_BYTES
+    fn has_room(&self, most: usize) -> bool {
+        let bytes: u64 = self.open.iter().map(|(chunk, _)| u64::from(chunk.size)).sum();
+        self.open.len() < most && bytes < MAX_OPEN_BYTES
     }
 }
 

@@ -4,6 +4,7 @@
 //! says whether the copy counts. So advice may be lost, repeated or stale at no risk.
 
 mod balancer;
+mod budget;
 mod repair_tasks;
 mod revival;
 
@@ -92,6 +93,10 @@ impl Healer {
         self.revival.on_changed(now, id);
     }
 
+    pub fn on_log_queue(&mut self, now: Time, voter: ServerId, delay: Duration) {
+        self.repair_tasks.budget.on_log_queue(now, voter, delay);
+    }
+
     pub fn on_retired(&mut self, target: &Retirable, index: u64) {
         self.balancer.on_retired(target, index);
         self.repair_tasks.cancel(target);
@@ -151,6 +156,7 @@ impl Healer {
         can_rebuild: impl Fn(ServerId) -> bool,
     ) -> Advice {
         let mut advice = Advice::default();
+        self.repair_tasks.budget.review(now, applier.state_machine.counters().commits);
         if now < self.next_repairs(backlog) {
             return advice;
         }
@@ -170,6 +176,10 @@ impl Healer {
         for _ in 0..MAX_CHUNKS_PER_ROUND {
             let next = backlog.upcoming().next();
             let Some(entry) = next.and_then(|id| applier.records.held_in_memory(id)) else { break };
+            let is_last_copy = entry.is_some_and(|it| it.condition(map) == Condition::Short(1));
+            if !self.repair_tasks.has_room(is_last_copy) {
+                break;
+            }
             let Some((id, history)) = backlog.pop(now) else { break };
             self.fetched_ahead -= 1;
             // The end of its repair task puts it back in the queue.
@@ -199,7 +209,7 @@ impl Healer {
             }
             match self.repair_tasks.choose(now, &entry, history, &targets, map) {
                 Choice::Server(server) => {
-                    self.repair_tasks.start(now, id.clone(), server, entry.size);
+                    self.repair_tasks.start(now, id.clone(), server, entry.size, is_last_copy);
                     advice.rebuild.entry(server).or_default().push(entry.record(id));
                     continue;
                 }

@@ -4,7 +4,7 @@ use chunkcast_placement::{Command, RunNote};
 use chunkcast_wire::plant::{Flaw, planted};
 use chunkcast_wire::{
     Chunk, Crowd, GroupRequest, Message, NetOut, Receipt, Refusal, Reply, Request, Requester, Role,
-    ServerId, StreamEvent, StreamId, Time,
+    ServerId, StreamEvent, StreamId, Time, timeouts,
 };
 
 use super::VoterCore;
@@ -239,6 +239,7 @@ impl VoterCore {
                 }
             }
             (Message::Claims(claims), Role::Server(server)) if claims.server == server => {
+                self.claim_delays.on_claims(now, &claims);
                 self.intake.push_claims(claims);
             }
             (Message::Unexplained { copies }, Role::Server(server)) => {
@@ -517,6 +518,12 @@ impl VoterCore {
                     leader_state.liveness.on_sessions(from, &sessions);
                 }
             }
+            VoterMessage::LogQueue { micros } if seated => {
+                if let Some(leader_state) = &mut self.leader_state {
+                    let delay = std::time::Duration::from_micros(micros.into());
+                    leader_state.healer.on_log_queue(now, from, delay);
+                }
+            }
             VoterMessage::Forward(batch) if seated && self.replica.is_leader() => {
                 // Closing the stream is how the sender learns that its commands were dropped.
                 let queued = self.may_propose(from, &batch) && self.intake.push_batch(&batch);
@@ -583,6 +590,7 @@ impl VoterCore {
                 self.queries.on_status(token, status, net)
             }
             VoterMessage::Advice(server, records) if leads => {
+                self.claim_delays.is_wanted_until = now + timeouts::REBUILD_AGE_MAX;
                 self.connections.tell(server, Message::Rebuild(records), net);
             }
             VoterMessage::ShowReceipts(server, ids) if seated => {

@@ -31,6 +31,24 @@ impl VoterCore {
         self.share_spaces(now, net);
     }
 
+    /// The leader sizes the budget of background work by it.
+    pub(super) fn report_log_queue(&mut self, now: Time, net: &mut NetOut) {
+        self.claim_delays.follow_term(self.replica.term());
+        if !std::mem::take(&mut self.claim_delays.has_news) {
+            return;
+        }
+        let delay = self.claim_delays.queue.delay(now);
+        if let Some(leader_state) = &mut self.leader_state {
+            leader_state.healer.on_log_queue(now, self.config.me, delay);
+        } else if let Some(leader) = self.other_leader()
+            && now < self.claim_delays.is_wanted_until
+            && self.applier.state_machine.runs_version_2()
+        {
+            let micros = delay.as_micros().try_into().unwrap_or(u32::MAX);
+            self.say(now, leader, &VoterMessage::LogQueue { micros }, net);
+        }
+    }
+
     pub(super) fn share_spaces(&mut self, now: Time, net: &mut NetOut) {
         if let Some(leader) = self.other_leader() {
             let reports = self.spaces.take_reports(now, &self.connections.attached_servers());

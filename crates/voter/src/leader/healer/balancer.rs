@@ -32,7 +32,6 @@ const MAX_MOVES_PER_ROUND: usize = 128;
 const MOVES_PER_FINISHED: usize = 2;
 /// A round ends after this many chunks whose servers were busy.
 const MAX_MISSES_PER_ROUND: usize = 16;
-const MAX_OPEN_MOVES: usize = 4096;
 const REVIEW_EVERY: Duration = Duration::from_secs(1);
 
 pub(super) struct Balancer {
@@ -199,8 +198,8 @@ impl Balancer {
         }
         let mut misses = 0;
         self.allowance = MAX_MOVES_PER_ROUND.min(1 + self.allowance * usize::from(is_under_way));
-        for _ in 0..MAX_MOVES_PER_ROUND.min(MAX_OPEN_MOVES - self.open.len()) {
-            if self.allowance == 0 {
+        for _ in 0..MAX_MOVES_PER_ROUND {
+            if self.allowance == 0 || !repair_tasks.has_room(false) {
                 break;
             }
             let Some(sweep) = self.sweeps.iter_mut().find(|it| it.next_due() <= now) else { break };
@@ -220,7 +219,7 @@ impl Balancer {
                     if need == Need::Room {
                         self.levelling.charge(planned, entry.size);
                     }
-                    repair_tasks.start(now, id.clone(), planned.to, entry.size);
+                    repair_tasks.start(now, id.clone(), planned.to, entry.size, false);
                     self.open.insert(id.clone(), planned.from);
                     *self.leaving.entry(planned.from).or_default() += 1;
                     sweep.on_tried(now, &id);

@@ -11,9 +11,9 @@ use chunkcast_wire::timeouts::{
 use chunkcast_wire::{ChunkId, ClusterMap, Location, REPLICAS, Retirable, ServerId, Time};
 use indexmap::IndexMap;
 
+use super::budget::Budget;
 use crate::survey::History;
 
-const MAX_REPAIR_TASKS: usize = 32_768;
 /// As many small chunks as a server takes in one turn between writes.
 const MAX_CHUNKS_PER_SERVER: u32 = 512;
 /// A server is given this much, or what it has lately finished in `WORK_AHEAD` if that is more.
@@ -55,11 +55,16 @@ pub(super) struct RepairTasks {
     loads: BTreeMap<ServerId, Load>,
     /// Where the next search for a server starts, so that the work is dealt round.
     rotation: usize,
+    pub budget: Budget,
 }
 
 impl RepairTasks {
     pub fn has(&self, id: &ChunkId) -> bool {
         self.open.contains_key(id)
+    }
+
+    pub fn has_room(&self, is_last_copy: bool) -> bool {
+        self.budget.allows(is_last_copy)
     }
 
     pub fn ids(&self) -> impl Iterator<Item = &ChunkId> {
@@ -102,7 +107,7 @@ impl RepairTasks {
         }
         match best {
             None => Choice::Nobody,
-            Some(([.., busy], _)) if busy || self.open.len() >= MAX_REPAIR_TASKS => Choice::AllBusy,
+            Some(([.., true], _)) => Choice::AllBusy,
             Some((_, at)) => {
                 self.rotation = at + 1;
                 Choice::Server(targets[at].server)
@@ -110,7 +115,15 @@ impl RepairTasks {
         }
     }
 
-    pub fn start(&mut self, now: Time, id: ChunkId, server: ServerId, size: u32) {
+    pub fn start(
+        &mut self,
+        now: Time,
+        id: ChunkId,
+        server: ServerId,
+        size: u32,
+        is_last_copy: bool,
+    ) {
+        self.budget.on_started(size, is_last_copy);
         let load = self.loads.entry(server).or_default();
         (load.chunks, load.bytes) = (load.chunks + 1, load.bytes + u64::from(size));
         self.open.insert(id, RepairTask { server, size, started: now });
@@ -118,6 +131,7 @@ impl RepairTasks {
 
     pub fn finish(&mut self, now: Time, id: &ChunkId) {
         if let Some(repair_task) = self.open.swap_remove(id) {
+            self.budget.on_finished(repair_task.size, now - repair_task.started);
             let load = self.unload(&repair_task);
             let fading = (-(now - load.last_success).div_duration_f64(WORK_AHEAD)).exp();
             load.recent_bytes = load.recent_bytes * fading + f64::from(repair_task.size);
@@ -161,6 +175,7 @@ impl RepairTasks {
     }
 
     fn unload(&mut self, repair_task: &RepairTask) -> &mut Load {
+        self.budget.on_ended(repair_task.size);
         let load = self.loads.entry(repair_task.server).or_default();
         (load.chunks, load.bytes) = (load.chunks - 1, load.bytes - u64::from(repair_task.size));
         load
@@ -177,10 +192,10 @@ mod tests {
         let [lost, large, same_turn, later] =
             ["a", "b", "c", "d"].map(|id| ChunkId::new(id).unwrap());
         let (mut repair_tasks, server) = (RepairTasks::default(), ServerId(1));
-        repair_tasks.start(at(0), lost.clone(), server, 4000);
-        repair_tasks.start(at(0), large, server, 64 << 20);
-        repair_tasks.start(at(10), same_turn.clone(), server, 4000);
-        repair_tasks.start(at(400), later.clone(), server, 4000);
+        repair_tasks.start(at(0), lost.clone(), server, 4000, false);
+        repair_tasks.start(at(0), large, server, 64 << 20, false);
+        repair_tasks.start(at(10), same_turn.clone(), server, 4000, false);
+        repair_tasks.start(at(400), later.clone(), server, 4000, false);
         repair_tasks.finish(at(500), &same_turn);
         assert_eq!(repair_tasks.take_overdue(at(550)), []);
         repair_tasks.finish(at(600), &later);
