@@ -239,6 +239,7 @@ impl Controller {
         let count = run.indexes.len().max(1) as f64;
         let bytes = run.bytes() as f64 + count * DATA_OVERHEAD_BYTES as f64;
         let packets = bytes / PACKET_BYTES;
+        let losses = self.path(from).reordering.sift(now, count, losses);
         self.on_lost(now, losses.skipped, bytes / count);
         let taken_back = f64::from(losses.overtaken) / self.loss_memory();
         self.loss = (self.loss * (-count / self.loss_memory()).exp() - taken_back).max(0.0);
@@ -252,7 +253,8 @@ impl Controller {
         let part = part * self.roominess();
         let path = self.path(from);
         path.rate.add(now, bytes / part, memory);
-        let (delays, writer_rate) = (path.on_data(now, run), path.rate.at(now, memory));
+        let (mut delays, writer_rate) = (path.on_data(now, run), path.rate.at(now, memory));
+        delays.queueing = path.reordering.take_off(delays.queueing, delays.standing);
         self.fastest_writer.raise(now, writer_rate, memory);
         self.most_behind_control.raise(now, delays.behind_control, MEMORY / 4.0);
         self.most_in_hosts.raise(now, CALM_GRANT.min(f64::from(in_hosts_us(run)) * 1e-6), MEMORY);
@@ -331,6 +333,13 @@ impl Controller {
             false => GAIN,
         };
         self.pay(now, price, packets);
+    }
+
+    /// Takes pieces that a writer's offer has shown to be missing.
+    pub fn on_missed(&mut self, now: Time, from: Source, pieces: u32, piece_bytes: f64) {
+        if pieces > 0 && !self.path(from).reordering.put_off(now, pieces) {
+            self.on_lost(now, pieces, piece_bytes);
+        }
     }
 
     /// Takes the loss of `pieces`, each of which had about `piece_bytes`.

@@ -54,8 +54,9 @@ impl Host {
 
     /// Does what any change to a transfer may call for. `asked` is set if the writer wants a status.
     pub(super) fn follow_up(&mut self, now: Time, key: Key, inbound: &mut Inbound, asked: bool) {
-        self.port.on_lost(
+        self.port.on_missed(
             now,
+            key.0,
             inbound.gaps_mut().map_or(0, Gaps::take_lost),
             inbound.piece_bytes as f64,
         );

@@ -22,6 +22,8 @@ const STEADY_GAP_TRIPS: f64 = 4.0;
 pub struct Losses {
     pub skipped: u32,
     pub overtaken: u32,
+    /// Later data has overtaken them, and not just an offer.
+    pub is_reordered: bool,
 }
 
 #[derive(Default)]

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use chunkcast_wire::{Pieces, REPLICAS, Stamp, Time};
 
+use super::reordering::Reordering;
 use super::skew::{MARK_GAP, Mark, WriterClock};
 use super::spikes::Spikes;
 use crate::fading::{Fading, blend};
@@ -68,6 +69,7 @@ pub struct Path {
     /// The wire bytes a second that come from this writer.
     pub rate: Fading,
     pub spikes: Spikes,
+    pub reordering: Reordering,
 }
 
 /// What one run shows of its path, in seconds.

@@ -94,6 +94,8 @@ pub struct World {
     pub outcome: Outcome,
     /// Holders that the log no longer counts.
     pub unsound: BTreeSet<ServerId>,
+    /// Each packet of the first writer is delayed by up to this much, whatever the others are.
+    pub reordering: Duration,
     events: BTreeMap<(Time, u64), (usize, Event)>,
     scheduled: u64,
     wake_at: Vec<Time>,
@@ -181,6 +183,7 @@ impl World {
             fabric: Fabric::new(setup.fabric.clone(), setup.seed),
             outcome: Outcome::new(&setup),
             unsound: BTreeSet::new(),
+            reordering: Duration::ZERO,
             events: BTreeMap::new(),
             scheduled: 0,
             wake_at: vec![Time::NEVER; nodes],
@@ -327,11 +330,23 @@ impl World {
                 return;
             }
             if let Some(Arrival::Datagrams(delivery)) = self.fabric.poll(self.now) {
-                self.handle(node_at(delivery.to), Event::Packets(delivery));
+                self.deliver(delivery);
             } else if own <= self.now {
                 let (_, (node, event)) = self.events.pop_first().unwrap();
                 self.handle(node, event);
             }
+        }
+    }
+
+    fn deliver(&mut self, delivery: Delivery<Sent>) {
+        let node = node_at(delivery.to);
+        if self.reordering.is_zero() || delivery.run().from != addr(self.setup.servers) {
+            return self.handle(node, Event::Packets(delivery));
+        }
+        for packet in delivery.packets.clone() {
+            let (mut alone, delay) = (delivery.clone(), self.reordering.mul_f64(self.rng.random()));
+            alone.packets = packet..packet + 1;
+            self.schedule(self.now + delay, node, Event::Packets(alone));
         }
     }
 
@@ -387,7 +402,7 @@ impl World {
                 Body::Burst(burst) => Run::burst(addr(node), to, burst),
                 Body::Control(control) => {
                     let bytes = codec::encode(control).len();
-                    assert!(bytes + DATA_OVERHEAD_BYTES <= 1500);
+                    assert!(bytes + DATA_OVERHEAD_BYTES <= 1280);
                     self.outcome.control_packets += 1;
                     Run::control(addr(node), to, control.kind(), bytes)
                 }

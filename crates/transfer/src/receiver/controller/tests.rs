@@ -22,7 +22,7 @@ fn writer(number: u16) -> Source {
 fn deliver(port: &mut Controller, from: u16, (sent, came): (f64, f64), skipped: u32) {
     let (transfer, stamp, held) = (TransferId(1), Stamp::of(at(sent)), Held::default());
     let data = Data { transfer, index: 0, repair: false, stamp, held, payload: PIECE };
-    port.on_run(at(came), writer(from), &data.into(), Losses { skipped, overtaken: 0 }, 1.0);
+    port.on_run(at(came), writer(from), &data.into(), Losses { skipped, ..Losses::default() }, 1.0);
 }
 
 /// Offers pass every queue.
