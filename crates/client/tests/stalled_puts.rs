@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use chunkcast_client::Error;
-use chunkcast_client::core::{Call, ClientConfig, ClientCore, Command, Finished};
+use chunkcast_client::core::{Call, ClientConfig, ClientCore, Command, Finished, Wanted};
 use chunkcast_transfer::{SenderConfig, Transport};
 use chunkcast_wire::*;
 
@@ -294,6 +294,29 @@ fn small_calls_end_within_a_bound_of(bytes_per_ms: usize) {
     for Finished { token, result, .. } in rig.out.effects {
         assert_eq!(result.err(), (token % 2 == 0).then_some(Error::NotFound), "call {token}");
     }
+}
+
+#[test]
+fn holds_and_requests_to_holders_count_against_the_rate_bound_and_leave_room_for_writes() {
+    const BYTES_PER_MS: usize = 60;
+    let mut rig =
+        Rig::with_bound(Fault::ClaimsStopAt(Progress::Stored), Some(8000 * BYTES_PER_MS as u64));
+    let holders = [0, 1, 2].map(|it| Holder { server: ServerId(it), incarnation: 1 });
+    for token in 1..=300 {
+        let run = Run::new(&format!("{token:0200}/")).unwrap();
+        rig.core.on_input(rig.now(), Command::Hold(run), &mut rig.out);
+        rig.put(token);
+        let chunk = Chunk::of(ChunkId::new(&format!("{token:0200}")).unwrap(), b"").unwrap();
+        let record = Record::new(chunk, Placement { generation: 1, holders });
+        let call = Call::GetListed(Box::new(record), Wanted::ALL);
+        let (waited, timeout) = (Duration::ZERO, Duration::from_millis(500));
+        let read = Command::Start { token: 1000 + token, call, waited, timeout };
+        rig.core.on_input(rig.now(), read, &mut rig.out);
+        (0..50).for_each(|_| rig.step());
+        assert!(rig.sent_bytes <= rig.now_ms as usize * BYTES_PER_MS + (64 << 10));
+    }
+    (0..TIMEOUT_MS).for_each(|_| rig.step());
+    assert_eq!(rig.out.effects.iter().filter(|it| it.result.is_ok()).count(), 300);
 }
 
 /// Returns the errors of the calls that `start` makes, once only so many servers run.

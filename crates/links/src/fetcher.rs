@@ -18,7 +18,7 @@ use chunkcast_wire::{
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
-use self::admission::Admission;
+use self::admission::{Admission, Stage};
 use self::line::{BYPASS, FIRST, Line, LineId, Owed, choose_line, lines_to};
 use self::rate::{Rate, WINDOW_BYTES_MIN};
 use self::waste::Progress;
@@ -87,6 +87,8 @@ pub struct Fetcher {
     /// How many streams in a row a holder has accepted, and then not answered in time.
     slow_starts: BTreeMap<ServerId, u32>,
     suspect_until: BTreeMap<ServerId, Time>,
+    /// A holder that has lately said `busy` gets no hedge.
+    busy_until: BTreeMap<ServerId, Time>,
     /// Streams to close at the next poll.
     unwanted: Vec<StreamId>,
     /// Fetches that need another holder.
@@ -109,6 +111,7 @@ pub struct Fetcher {
 struct Fetch {
     record: Record,
     slice: Slice,
+    stage: Stage,
     distrusted: Vec<ServerId>,
     untried: Vec<ServerId>,
     /// Request numbers and whom they went to, oldest first.
@@ -178,6 +181,7 @@ impl Fetcher {
             slow_lines: BTreeMap::new(),
             slow_starts: BTreeMap::new(),
             suspect_until: BTreeMap::new(),
+            busy_until: BTreeMap::new(),
             unwanted: Vec::new(),
             stalled: Vec::new(),
             admission: Admission::default(),
@@ -221,6 +225,7 @@ impl Fetcher {
         let fetch = Fetch {
             proof: if record.receipt.is_some() { Proof::Settled } else { Proof::Lacking },
             record,
+            stage: self.admission.push(token, slice.encoded_bytes() as u32),
             slice,
             distrusted,
             untried,
@@ -238,7 +243,6 @@ impl Fetcher {
             asked_at: Time::ZERO,
             ask_again_at: Time::ZERO,
         };
-        self.admission.push(token, fetch.reply_bytes());
         self.fetches.insert(token, fetch);
     }
 
@@ -248,9 +252,25 @@ impl Fetcher {
     }
 
     pub fn cancel(&mut self, token: u64) {
-        if let Some(fetch) = self.fetches.remove(&token) {
-            self.admission.remove(token, fetch.reply_bytes());
-        }
+        self.remove(token, None);
+    }
+
+    /// The same for a fetch that may have run out of time, which shows the rate too.
+    pub fn give_up(&mut self, now: Time, token: u64) {
+        let Some(fetch) = self.fetches.get(&token) else { return };
+        let asked = fetch.open.iter().flat_map(|&(_, server)| lines_to(&self.lines, server));
+        let part = asked.map(|(_, line)| line.part_of(token)).fold(0.0, f64::max);
+        self.remove(token, (now >= fetch.deadline).then_some((now, part)));
+    }
+
+    fn remove(
+        &mut self,
+        token: u64,
+        done: Option<(Time, f64)>,
+    ) -> Option<(Record, BTreeSet<ServerId>)> {
+        let Fetch { record, slice, stage, unable, .. } = self.fetches.remove(&token)?;
+        self.admission.remove(stage, slice.encoded_bytes() as u32, done);
+        Some((record, unable))
     }
 
     /// Whether a holder's refusal suggests that the placement being fetched is out of date.
@@ -274,7 +294,7 @@ impl Fetcher {
             lines.map(|it| it.1).filter(move |line| !unable || line.arriving_at > line.active_at)
         };
         holders.flat_map(may_serve).any(is_live)
-            || (self.admission.contains(token)
+            || (matches!(fetch.stage, Stage::Queued(_))
                 && self.lines.values().any(|line| !line.requests.is_empty() && is_live(line)))
     }
 
@@ -392,7 +412,7 @@ impl Fetcher {
 
     fn on_reply(&mut self, now: Time, id @ (server, _): LineId, number: u64, reply: Reply) {
         let Some(line) = self.lines.get_mut(&id) else { return };
-        let Some(Owed { token, size, asked_at }) = line.requests.remove(&number) else { return };
+        let Some(Owed { token, size, .. }) = line.requests.remove(&number) else { return };
         let uncounted = u64::from(size).saturating_sub(line.arrived_bytes());
         (line.silent, line.replied_at, line.part) = (false, Some(now), None);
         self.slow_starts.remove(&server);
@@ -416,6 +436,8 @@ impl Fetcher {
                     fetch.refused.push(server);
                     let busy = reply == Reply::Refused(Refusal::Busy);
                     fetch.busy |= busy;
+                    self.busy_until
+                        .extend(busy.then_some((server, now + timeouts::HOLDER_AVOIDED)));
                     fetch.disowned.extend((!busy).then_some(server));
                     fetch.unable.extend((!busy).then_some(server));
                 }
@@ -423,7 +445,6 @@ impl Fetcher {
             return self.on_failed(token, number);
         };
         self.admission.on_arrived(now, size, uncounted as u32);
-        self.admission.on_reply(now, size, asked_at);
         self.rate.count(now, size);
         self.holder_rates.entry(server).or_default().count(now, size);
         if size >= TELLING_REPLY_BYTES {
@@ -433,7 +454,7 @@ impl Fetcher {
             self.reply_timeout.on_sample(took);
             self.reply_timed_at = now;
         }
-        if let Some(Fetch { record, unable, .. }) = self.fetches.remove(&token) {
+        if let Some((record, unable)) = self.remove(token, Some((now, 1.0))) {
             // No hedge has beaten it, and avoiding it would pile the reads onto the others.
             self.suspect_until.remove(&server);
             let (bytes, holder) = (Some(bytes), Some(server));
@@ -482,9 +503,10 @@ impl Fetcher {
                 fetch.reply_bytes() < TELLING_REPLY_BYTES
                     && !lines().any(|(_, it)| it.owes_small_reply())
             };
+            let is_busy = self.busy_until.get(server).is_some_and(|&until| now < until);
             if !fetch.open.is_empty()
-                && lines().map(is_ahead).max() == Some(false)
-                && !adds_little()
+                && (is_busy && now - fetch.asked_at < timeouts::HOLDER_STUCK
+                    || lines().map(is_ahead).max() == Some(false) && !adds_little())
             {
                 return None;
             }
@@ -542,7 +564,7 @@ impl Fetcher {
     }
 
     fn fail(&mut self, token: u64, failure: Failure) {
-        if let Some(Fetch { record, unable, .. }) = self.fetches.remove(&token) {
+        if let Some((record, unable)) = self.remove(token, None) {
             let (bytes, holder, failure) = (None, None, Some(failure));
             self.finished.push_back(Fetched { token, record, bytes, holder, failure, unable });
         }

@@ -8,6 +8,7 @@ use chunkcast_transfer::{Receiver, ReceiverConfig, Sender, SenderConfig, SenderE
 use chunkcast_wire::*;
 
 const CHUNKS: u64 = 5000;
+const LEAST_MTU: usize = 1280;
 
 #[derive(Default)]
 struct Counts {
@@ -52,7 +53,7 @@ fn write(mut passes: impl FnMut(u16, &mut Control) -> bool) -> Counts {
                     burst.pieces().for_each(|it| receiver.on_data(now, writer, it))
                 }
                 Body::Control(mut control) => {
-                    assert!(codec::encoded_len(&control) <= MAX_CONTROL_BYTES);
+                    assert!(codec::encoded_len(&control) + DATA_OVERHEAD_BYTES <= LEAST_MTU);
                     let has_list =
                         matches!(control, Control::Offer(Offer { chunk_list: Some(_), .. }));
                     assert_eq!(codec::decode(&codec::encode(&control)).as_ref(), Ok(&control));
@@ -84,7 +85,7 @@ fn write(mut passes: impl FnMut(u16, &mut Control) -> bool) -> Counts {
             receiver.poll(now, &mut answers);
             for transmit in answers.transmits {
                 let Body::Control(mut control) = transmit.body else { continue };
-                assert!(codec::encoded_len(&control) <= MAX_CONTROL_BYTES);
+                assert!(codec::encoded_len(&control) + DATA_OVERHEAD_BYTES <= LEAST_MTU);
                 if passes(server, &mut control) {
                     sender.on_control(now, source(server), control, net);
                 }

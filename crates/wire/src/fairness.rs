@@ -129,6 +129,18 @@ impl<T> FairQueue<T> {
         item
     }
 
+    /// The newest item of the longest stream of the key that has the most.
+    pub fn pop_greediest(&mut self) -> Option<T> {
+        let length = |stream: &StreamId| self.items[stream].len();
+        let keys = self.turns.iter().map(|(_, streams)| streams);
+        let streams = keys.max_by_key(|streams| streams.iter().map(length).sum::<usize>())?;
+        let stream = streams.iter().copied().max_by_key(length)?;
+        match length(&stream) {
+            1 => self.remove_stream(stream).pop_back(),
+            _ => self.items.get_mut(&stream)?.pop_back(),
+        }
+    }
+
     /// The first item of each stream.
     pub fn heads(&self) -> impl Iterator<Item = &T> {
         self.items.values().map(|items| &items[0])

@@ -14,10 +14,12 @@ use crate::{Chunk, Placement, Refusal, ServerId, Stamp, Suspects, TransferId, co
 pub const DATA_OVERHEAD_BYTES: usize = IP_UDP_BYTES + HEADER_BYTES + SEAL_BYTES;
 /// The most chunks that share one transfer. Each has a bit in a [`ChunkSet`].
 pub const MAX_BATCH_CHUNKS: usize = 128;
-/// What a control packet may carry so that, with its headers, it fits an MTU of 1,500 bytes.
-pub const MAX_CONTROL_BYTES: usize = 1500 - DATA_OVERHEAD_BYTES;
+/// What a control packet may carry so that, with its headers, it fits the least MTU that a cluster may have.
+pub const MAX_CONTROL_BYTES: usize = 1280 - DATA_OVERHEAD_BYTES;
 /// The most transfers that one [`Poll`] asks about.
 pub const MAX_POLLED_TRANSFERS: usize = 128;
+// An ID takes nine bytes at most.
+const _: () = assert!(9 * MAX_POLLED_TRANSFERS + 16 <= MAX_CONTROL_BYTES);
 
 /// All that a writer has to say about a transfer. It is sent first and again on every change, so
 /// any one copy announces the transfer, names keepers, marks the end of data and polls for status.
@@ -313,7 +315,7 @@ pub struct PieceSet {
 }
 
 impl PieceSet {
-    /// Keeps a packet that carries the set within an MTU of 1,500 bytes.
+    /// Keeps a packet that carries the set within [`MAX_CONTROL_BYTES`].
     pub const MAX_BYTES: usize = 1024;
 
     /// As many of `rising` as fit.

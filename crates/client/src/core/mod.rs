@@ -458,6 +458,15 @@ impl ClientCore {
         self.end(now, token, net);
     }
 
+    /// Polls the parts whose messages can wait for the rate bound. Returns when to call again.
+    fn send_lesser_messages(&mut self, now: Time, net: &mut NetOut) -> Time {
+        let holding = self.holds.poll(now, &self.attachment, net);
+        let reporting = self.report_if_due(now, net);
+        let looking = self.fallback.poll(now, self.attachment.directory(), net);
+        let fetching = self.fetcher.poll(now, self.attachment.directory(), net);
+        holding.min(reporting).min(looking).min(fetching)
+    }
+
     fn report_if_due(&mut self, now: Time, net: &mut NetOut) -> Time {
         if now >= self.reporter.due_at() {
             let (open, is_waiting) = (self.calls.writes(), |it| self.waiting.contains_key(&it));
@@ -484,7 +493,7 @@ impl ClientCore {
                 self.sender.finish(now, token, net);
             }
             Task::Read(read) => {
-                self.fetcher.cancel(token);
+                self.fetcher.give_up(now, token);
                 read.search().into_iter().for_each(|search| self.fallback.finish(now, search));
             }
             Task::QuestionTask(question_task) => {
@@ -639,7 +648,11 @@ impl Core for ClientCore {
     fn on_control(&mut self, now: Time, from: Source, control: Control, net: &mut NetOut) {
         match control {
             Control::Answer { id, server, holding } => self.on_answer(now, id, server, holding),
-            Control::ShowCertificate => self.standing.show_certificate(from, net),
+            Control::ShowCertificate => {
+                if let Some(certificate) = self.standing.certificate() {
+                    self.sender.tell_at(now, from.addr, certificate, net);
+                }
+            }
             Control::Status(status) if status.report.echo.is_some() => {
                 let server = status.report.server;
                 self.sender.on_control(now, from, Control::Status(status), net);
@@ -668,7 +681,7 @@ impl Core for ClientCore {
         let log_binding = (self.attachment.route_changes(), self.attachment.map().version);
         let has_leader = self.attachment.route().is_some();
         if has_leader && !self.had_leader {
-            self.sender.on_majority_back();
+            self.sender.on_majority_back(now);
         }
         self.had_leader = has_leader;
         self.fullness.set_voters_are_full(self.attachment.status().full);
@@ -710,15 +723,14 @@ impl Core for ClientCore {
         if !was_waiting && self.awaits_voter(now) {
             attachment = self.attachment.poll(now, true, &mut out.net);
         }
-        let holding = self.holds.poll(now, &self.attachment, &mut out.net);
-        attachment = attachment.min(holding).min(self.report_if_due(now, &mut out.net));
-        let looking = self.fallback.poll(now, self.attachment.directory(), &mut out.net);
+        let lesser_wait = self.sender.lesser_messages_wait(now);
+        let lesser = lesser_wait.unwrap_or_else(|| self.send_lesser_messages(now, &mut out.net));
         let sending = self.sender.poll(now, &mut out.net);
-        let fetching = self.fetcher.poll(now, self.attachment.directory(), &mut out.net);
+        let passing = self.sender.pass_streams(now, &mut out.net);
         self.take_news(now);
         let review = if self.calls.is_empty() { Time::NEVER } else { self.review_at };
         let wait_ends = self.waiting_until.first().map_or(Time::NEVER, |&(at, _)| at);
         let calls = self.calls.next_due_at().min(wait_ends).max(now);
-        attachment.min(sending).min(fetching).min(looking).min(checking).min(review).min(calls)
+        attachment.min(sending).min(lesser).min(passing).min(checking).min(review).min(calls)
     }
 }

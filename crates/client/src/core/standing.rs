@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use chunkcast_wire::{
-    ChunkId, ClusterMap, Control, Grant, Lapse, Location, Message, NetOut, Role, ServerId, Source,
-    StreamEvent, StreamId, Time,
+    ChunkId, ClusterMap, Control, Grant, Lapse, Location, Message, Role, ServerId, StreamEvent,
+    StreamId, Time,
 };
 
 /// Enough for a server's voter, its map and its reads.
@@ -89,10 +89,8 @@ impl Standing {
         certificate.chain([Control::WriteDenied]).map(|control| (to, control)).collect()
     }
 
-    pub fn show_certificate(&self, to: Source, net: &mut NetOut) {
-        if let Some((_, certificate)) = &self.grant {
-            net.control(to.addr, to.key, Control::Certificate(certificate.clone()));
-        }
+    pub fn certificate(&self) -> Option<Control> {
+        self.grant.as_ref().map(|(_, certificate)| Control::Certificate(certificate.clone()))
     }
 }
 

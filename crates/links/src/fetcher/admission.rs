@@ -6,17 +6,15 @@
 //! If two holders lag at once, the reader's own link is taken to be full. The window is then *narrow*:
 //! it is what arrives in a second. Each class of sizes then has its own, the small fetches too.
 //!
-//! In a queue as long as the timeout, every fetch would begin just before its deadline, and the link
-//! would carry only replies that come too late. So one with less time left than fetches take is shed.
+//! Beyond that, a fetch begins only if it [can end in time](Forecast).
 
-use std::collections::VecDeque;
-use std::time::Duration;
+use std::collections::BTreeMap;
 
 use chunkcast_wire::timeouts::{HOLDER_SLOW, READ_WINDOW_DELAY, REPLY_PACE};
-use chunkcast_wire::{ClusterMap, NetOut, Time};
+use chunkcast_wire::{Backlog, Begun, ClusterMap, Forecast, NetOut, NextUp, Time, Waiting};
 
 use super::rate::Rate;
-use super::{Failure, Fetcher, TELLING_REPLY_BYTES};
+use super::{Failure, Fetch, Fetcher, TELLING_REPLY_BYTES};
 
 /// The least size of each queue's replies. Streams share the link, so a reply ends long before a far
 /// larger one, whose time says nothing about its own.
@@ -26,26 +24,27 @@ const LEAST_BYTES: [u32; 4] = [0, TELLING_REPLY_BYTES, 2 << 20, 16 << 20];
 pub(super) struct Admission {
     queues: [Queue; LEAST_BYTES.len()],
     narrow_until: Time,
+    forecast: Forecast,
+    last_place: u64,
+    /// The places up to this one have their time.
+    last_dated: u64,
+}
+
+/// How far a fetch has come.
+pub(super) enum Stage {
+    /// At this place in its queue.
+    Queued(u64),
+    Begun(Begun),
 }
 
 #[derive(Default)]
 struct Queue {
-    /// The fetches that have not begun, oldest first.
-    tokens: VecDeque<u64>,
+    /// The fetches that have not begun, by their places, with when each was first polled.
+    tokens: BTreeMap<u64, (u64, Time)>,
+    backlog: Backlog,
     arrived: Rate<{ READ_WINDOW_DELAY.as_millis() as u64 }>,
     arrived_at: Option<Time>,
-    /// When bytes came again after a pause or an outage, whose length says nothing about the link.
-    arriving_since: Time,
     began_at: Time,
-    /// When the last reply came, and how long after its request.
-    last_reply: (Time, Duration),
-}
-
-/// The replies of one queue that are on their way.
-#[derive(Default)]
-struct Load {
-    bytes: u64,
-    longest_wait: Duration,
 }
 
 fn class_of(size: u32) -> usize {
@@ -57,64 +56,53 @@ impl Admission {
         &mut self.queues[class_of(size)]
     }
 
-    pub fn push(&mut self, token: u64, size: u32) {
-        self.queue_for(size).tokens.push_back(token);
+    pub fn push(&mut self, token: u64, size: u32) -> Stage {
+        self.last_place += 1;
+        let place = self.last_place;
+        let queue = self.queue_for(size);
+        queue.tokens.insert(place, (token, Time::NEVER));
+        queue.backlog.add(size as usize);
+        Stage::Queued(place)
     }
 
-    pub fn remove(&mut self, token: u64, size: u32) {
-        self.queue_for(size).tokens.retain(|&queued| queued != token);
-    }
-
-    pub fn contains(&self, token: u64) -> bool {
-        self.queues.iter().any(|queue| queue.tokens.contains(&token))
+    /// The fetch has ended. If that says something about the rate, `done` is when, and the part that had come.
+    pub fn remove(&mut self, stage: Stage, size: u32, done: Option<(Time, f64)>) {
+        match (stage, done) {
+            (Stage::Queued(place), _) => self.queue_for(size).remove(place, size),
+            (Stage::Begun(begun), Some((now, part))) => self.forecast.end(now, begun, part),
+            (Stage::Begun(begun), None) => self.forecast.abandon(begun),
+        }
     }
 
     /// So many `bytes` have come of a reply of `size`.
     pub fn on_arrived(&mut self, now: Time, size: u32, bytes: u32) {
         let queue = self.queue_for(size);
-        if !queue.is_arriving(now) {
-            queue.arriving_since = now;
-        }
         queue.arrived.count(now, bytes);
         queue.arrived_at = Some(now);
-    }
-
-    pub fn on_reply(&mut self, now: Time, size: u32, asked_at: Time) {
-        let queue = self.queue_for(size);
-        queue.last_reply = (now, now - asked_at.max(queue.arriving_since));
     }
 }
 
 impl Queue {
+    fn remove(&mut self, place: u64, size: u32) {
+        self.tokens.remove(&place);
+        self.backlog.remove(size as usize);
+    }
+
     fn is_arriving(&self, now: Time) -> bool {
         self.arrived_at.is_some_and(|at| now - at < READ_WINDOW_DELAY)
     }
 
-    fn fits_narrow_window(&self, now: Time, load: &Load) -> bool {
+    fn fits_narrow_window(&self, now: Time, open_bytes: u64) -> bool {
         // A link on which nothing comes is not full, whatever the holders' disks owe.
-        load.bytes < (self.arrived.recent_bytes(now) as u64).max(TELLING_REPLY_BYTES.into())
+        open_bytes < (self.arrived.recent_bytes(now) as u64).max(TELLING_REPLY_BYTES.into())
             || now - self.began_at.max(self.arrived_at.unwrap_or(Time::ZERO)) >= REPLY_PACE
-    }
-
-    /// The time that a fetch needs, with a margin. The rate overstates it if the link had room to spare,
-    /// and others' waits do if the queue was longer then, so the lesser counts.
-    fn time_needed(&self, now: Time, load: &Load, size: u32) -> Duration {
-        if !self.is_arriving(now) {
-            return Duration::ZERO;
-        }
-        let spans = (load.bytes + u64::from(size)) as f64 / self.arrived.recent_bytes(now).max(1.0);
-        let (replied_at, took) = self.last_reply;
-        let took = if now - replied_at < 2 * took { took } else { Duration::ZERO };
-        let by_others = load.longest_wait.max(took).min(now - self.arriving_since);
-        let expected = READ_WINDOW_DELAY.mul_f64(spans).min(by_others);
-        expected + expected.min(READ_WINDOW_DELAY).max(expected / 3)
     }
 }
 
 impl Fetcher {
     /// Whether replies fill the reader's own link, behind which sound servers may seem silent.
     pub fn is_link_full(&self, now: Time) -> bool {
-        let Admission { queues, narrow_until } = &self.admission;
+        let Admission { queues, narrow_until, .. } = &self.admission;
         now < *narrow_until && queues.iter().any(|queue| queue.is_arriving(now))
     }
 
@@ -127,6 +115,11 @@ impl Fetcher {
 
     /// Begins or sheds what it can. The queues take turns at being first for the window.
     pub(super) fn admit(&mut self, now: Time, map: &ClusterMap, net: &mut NetOut) {
+        let Admission { queues, last_place, last_dated, .. } = &mut self.admission;
+        let new = std::mem::replace(last_dated, *last_place) + 1..;
+        for (_, (_, since)) in queues.iter_mut().flat_map(|it| it.tokens.range_mut(new.clone())) {
+            *since = now;
+        }
         let mut sizes = LEAST_BYTES;
         sizes.sort_by_key(|&size| self.admission.queue_for(size).began_at);
         sizes.into_iter().for_each(|size| self.admit_class(now, size, map, net));
@@ -138,45 +131,59 @@ impl Fetcher {
         }
         let (is_large, is_narrow) =
             (size >= TELLING_REPLY_BYTES, now < self.admission.narrow_until);
-        let mut load = self.load(now, class_of(size), is_narrow);
-        while let Some(&token) = self.admission.queue_for(size).tokens.front() {
+        let mut open_bytes = if is_narrow { self.open_bytes(now, class_of(size)) } else { 0 };
+        self.shed_hopeless(now, size);
+        while let Some((next, token)) = self.next_turn(now, size) {
             let has_room = !is_large || self.bytes_on_their_way() < self.rate.window_bytes(now);
-            let queue = self.admission.queue_for(size);
-            let Some(fetch) = self.fetches.get(&token) else {
-                queue.tokens.pop_front();
-                continue;
-            };
-            let is_alone = load.bytes == 0 && queue.tokens.len() == 1;
-            if !is_alone
-                && fetch.deadline - now < queue.time_needed(now, &load, fetch.reply_bytes())
-            {
-                queue.tokens.pop_front();
-                self.fail(token, Failure::Shed);
-            } else if is_narrow && !queue.fits_narrow_window(now, &load) {
-                self.admission.narrow_until = now + HOLDER_SLOW;
+            let (admission, fetch) = (&mut self.admission, self.fetches.get_mut(&token));
+            let fetch = fetch.expect("a fetch leaves its queue when it ends");
+            if is_narrow && !admission.queue_for(size).fits_narrow_window(now, open_bytes) {
+                admission.narrow_until = now + HOLDER_SLOW;
                 return;
-            } else if has_room {
-                queue.tokens.pop_front();
-                queue.began_at = now;
-                load.bytes += u64::from(fetch.reply_bytes());
-                self.ask_next(now, token, map, net);
-            } else {
+            } else if !has_room || !admission.forecast.admits(now, next) {
                 return;
             }
+            fetch.stage = Stage::Begun(admission.forecast.begin(now, next.work.bytes));
+            let queue = admission.queue_for(size);
+            queue.remove(next.place, fetch.reply_bytes());
+            queue.began_at = now;
+            open_bytes += u64::from(fetch.reply_bytes());
+            self.ask_next(now, token, map, net);
         }
     }
 
-    fn load(&self, now: Time, class: usize, is_narrow: bool) -> Load {
-        let lines = self.lines.values();
-        let coming = lines
-            .filter(|it| !it.silent || is_narrow && it.has_moved_within(now, READ_WINDOW_DELAY));
-        let mut load = Load::default();
-        for (owed, bytes) in coming.flat_map(|line| line.missing()) {
-            if class_of(owed.size) == class {
-                load.bytes += bytes;
-                load.longest_wait = load.longest_wait.max(now - owed.asked_at);
-            }
+    fn shed_hopeless(&mut self, now: Time, size: u32) {
+        // While nothing arrives, the owner must judge whether that is load.
+        while self.admission.queue_for(size).is_arriving(now)
+            && let Some(&(token, since)) = self.admission.queue_for(size).tokens.values().next()
+            && self.admission.forecast.is_hopeless(now, self.fetches[&token].waiting(), now - since)
+        {
+            self.fail(token, Failure::Shed);
         }
-        load
+    }
+
+    /// With its token.
+    fn next_turn(&self, now: Time, size: u32) -> Option<(NextUp, u64)> {
+        let Queue { tokens, backlog, .. } = &self.admission.queues[class_of(size)];
+        let ends = (*tokens.keys().next()?, *tokens.keys().next_back()?);
+        let next = self.admission.forecast.choose(now, ends, *backlog, |place| {
+            let (&place, (token, _)) = tokens.range(place..).next().expect("it is in the queue");
+            (place, self.fetches[token].waiting())
+        });
+        Some((next, tokens[&next.place].0))
+    }
+
+    /// Of the replies of one class that are on their way.
+    fn open_bytes(&self, now: Time, class: usize) -> u64 {
+        let lines = self.lines.values();
+        let coming = lines.filter(|it| !it.silent || it.has_moved_within(now, READ_WINDOW_DELAY));
+        let missing = coming.flat_map(|line| line.missing());
+        missing.filter(|(owed, _)| class_of(owed.size) == class).map(|(_, bytes)| bytes).sum()
+    }
+}
+
+impl Fetch {
+    fn waiting(&self) -> Waiting {
+        Waiting { bytes: self.reply_bytes() as usize, deadline: self.deadline }
     }
 }

@@ -90,6 +90,12 @@ impl Line {
             .map(move |&it| (it, u64::from(it.size).saturating_sub(std::mem::take(&mut arrived))))
     }
 
+    /// The part of the reply for `token` that has come.
+    pub fn part_of(&self, token: u64) -> f64 {
+        let first = self.requests.values().next().filter(|it| it.token == token);
+        first.map_or(0.0, |it| (self.arrived_bytes() as f64 / f64::from(it.size.max(1))).min(1.0))
+    }
+
     /// Whether bytes of replies have come within `span`.
     pub fn has_moved_within(&self, now: Time, span: Duration) -> bool {
         let moved_at = self.part.map(|_| self.arriving_at).or(self.replied_at);

@@ -49,7 +49,7 @@ fn many_large_fetches_take_turns_and_are_not_hedged_for_waiting_on_each_other() 
 fn one_readers_fetches_of_a_hot_chunk_spread_over_its_holders() {
     for at_once in [1, 2, 16] {
         let (mut fetcher, net) = (started(), &mut NetOut::default());
-        let record = fetcher.fetches.remove(&7).unwrap().record;
+        let record = fetcher.remove(7, None).unwrap().0;
         fetcher.stalled.clear();
         let (mut served, mut open) = (BTreeMap::<StreamId, u32>::new(), VecDeque::new());
         for token in 0..600 {

@@ -3,7 +3,7 @@ use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
 use chunkcast_wire::{
-    ClusterId, Dismissal, Grant, KeyFingerprint, KeyId, KeySecret, MAX_CONTROL_BYTES,
+    ClusterId, DATA_OVERHEAD_BYTES, Dismissal, Grant, KeyFingerprint, KeyId, KeySecret,
     MAX_SIGNATURE_BYTES, Restriction, Role, Run, ServerId, SignedRestriction, Withdrawal,
 };
 use rcgen::{
@@ -18,8 +18,8 @@ use super::{ANY_SERVER, KeyError, Secret, VERSION, issued};
 use crate::random::random;
 
 const FILE: &str = "authority.key";
-/// A limited key's certificate travels in one datagram, after a tag and a length.
-const MAX_CERTIFICATE_BYTES: usize = MAX_CONTROL_BYTES - 3;
+/// A limited key's certificate travels in one datagram of the usual MTU, after a tag and a length.
+const MAX_CERTIFICATE_BYTES: usize = 1500 - DATA_OVERHEAD_BYTES - 3;
 /// An admin's also goes with each of its signatures.
 const MAX_ADMIN_CERTIFICATE_BYTES: usize = MAX_SIGNATURE_BYTES - 64;
 const MAX_BEAMLINE_BYTES: usize = 64;

@@ -3,20 +3,22 @@
 //! A write passes three stages: the network, the disks and the log. It is opened when each has room, and
 //! each holds what it has lately finished in a fixed time, plus a few. [`Sender::admit`] is that rule.
 //!
-//! Writes are opened oldest first. But one batch of small chunks may pass the large writes that wait
+//! Writes are opened oldest first, as far as they [can end in time](chunkcast_wire::Forecast). But one batch of small chunks may pass the large writes that wait
 //! for their turn, since on crowded ports those take seconds each.
 
 use std::time::Duration;
 
 use chunkcast_wire::send_lanes::USUAL_LANES;
 use chunkcast_wire::timeouts::SERVER_PROBE;
-use chunkcast_wire::{NetOut, Refusal, ServerId, Time};
+use chunkcast_wire::{NetOut, NextUp, Refusal, ServerId, Time};
+use rand::Rng;
 
 use super::Sender;
 use super::api::{Hold, SenderEvent};
+use super::batcher::BASE_BATCH_BYTES;
 use super::item::{Fate, Item};
 use super::window::MAX_SENDING;
-use super::write::Write;
+use super::write::{Obstacle, Write};
 
 /// Writes that are offered and not finished, however large the window grows.
 const MAX_OPEN: usize = 4096;
@@ -36,6 +38,8 @@ const BEHIND_AFTER: Duration = Duration::from_millis(25);
 /// share of one port carries in so many seconds. With less, ports idle while a server is frozen.
 const CROWD: f64 = 3.0;
 const SENDING_SECONDS_IN_A_CROWD: f64 = 2.0;
+/// A writer that a crowd has kept out looks again after this long, or up to three times as long.
+const CROWDED_OUT_PAUSE: Duration = Duration::from_millis(50);
 
 /// Why no write was opened, and when to try again if nothing else happens.
 pub type Wait = (Hold, Time);
@@ -106,41 +110,75 @@ impl Sender {
     fn open_oldest(&mut self, now: Time, net: &mut NetOut) -> Result<(), Wait> {
         self.admit(now, Turn::Next, net)?;
         let batch_due_at = self.queue_batch_if_due(now);
-        let &number = self.queue.first().ok_or((Hold::Batch, batch_due_at))?;
-        self.open(now, number, net)
+        let next = self.next_turn(now).ok_or((Hold::Batch, batch_due_at))?;
+        self.open(now, next, net)
+    }
+
+    fn next_turn(&self, now: Time) -> Option<NextUp> {
+        Some(self.choose(now, self.queue.first()?, self.queue.last()?))
+    }
+
+    fn choose(&self, now: Time, oldest: u64, newest: u64) -> NextUp {
+        self.shared.window.forecast.choose(now, (oldest, newest), self.queue.backlog, |number| {
+            let number = self.queue.numbers(number..).next().expect("it is in the queue");
+            (number, self.writes[&number].waiting())
+        })
     }
 
     fn open_passing_batch(&mut self, now: Time, net: &mut NetOut) -> Result<(), Wait> {
         self.admit(now, Turn::Passing, net)?;
-        self.passing.take_if(|number| !self.queue.contains(number));
+        self.passing.take_if(|number| !self.queue.contains(*number));
         if self.passing.is_none() {
             let limits = self.shared.batch_limits(now);
             let due_at = self.batcher.due_at(self.shared.window.open_shared(), limits);
             if due_at > now {
                 return Err((Hold::Batch, due_at));
             }
-            self.passing = self.queue_batch(now);
+            // Chunks that were too large to share when they were started must not be passed by their like.
+            let may_join = |number: &u64| self.writes[number].may_join_batch(limits);
+            for number in
+                Vec::from_iter(self.queue.no_larger_than(limits.chunk_bytes).filter(may_join))
+            {
+                self.move_to_batcher(number);
+            }
+            self.passing = self.next_batch(now).map(|from| self.queue_batch(now, from));
         }
-        self.open(now, self.passing.ok_or((Hold::Nothing, Time::NEVER))?, net)
+        let number = self.passing.ok_or((Hold::Nothing, Time::NEVER))?;
+        self.open(now, self.choose(now, number, number), net)
     }
 
-    fn open(&mut self, now: Time, number: u64, net: &mut NetOut) -> Result<(), Wait> {
+    fn open(&mut self, now: Time, next: NextUp, net: &mut NetOut) -> Result<(), Wait> {
+        let number = next.place;
         self.drop_unwanted_items(now, number, net);
         let Some(write) = self.writes.get(&number) else { return Ok(()) };
-        self.admit(now, Turn::Formed { bytes: write.payload.total_bytes() }, net)?;
+        let bytes = write.payload.total_bytes();
+        self.admit(now, Turn::Formed { bytes }, net)?;
+        let forecast = &self.shared.window.forecast;
+        // It starts only because no other is open. But a crowd of writers with one each may be too many.
+        let doubt = (bytes > BASE_BATCH_BYTES && !forecast.is_in_time(now, next)).then_some(next);
+        if !forecast.admits(now, next) {
+            return Err((Hold::Network, Time::NEVER));
+        } else if now < self.crowded_out_until && doubt.is_some() {
+            return Err((Hold::Network, self.crowded_out_until));
+        }
         let sending = self.sending.iter().map(|number| &self.writes[number]);
         let engaged: Vec<ServerId> = sending.flat_map(|w| w.members()).map(|m| m.server).collect();
         let write = self.writes.get_mut(&number).expect("it has just been admitted");
-        if let Some(ends_at) = write.ask_first(now, &mut self.shared, net) {
+        if let Some(ends_at) = write.ask_first(now, doubt.is_some(), &mut self.shared, net) {
             return Err((Hold::Network, ends_at));
         }
-        self.lacks_servers = !write.open(now, &engaged, &mut self.shared, net);
-        if self.lacks_servers {
+        let obstacle = write.open(now, &engaged, doubt, &mut self.shared, net).err();
+        self.lacks_servers = obstacle == Some(Obstacle::TooFewServers);
+        if obstacle == Some(Obstacle::Crowd) {
+            self.crowded_out_until =
+                now + CROWDED_OUT_PAUSE.mul_f64(self.shared.rng.random_range(1.0..3.0));
+            return Err((Hold::Network, self.crowded_out_until));
+        } else if self.lacks_servers {
             self.tell_queue_why();
             self.stuck_until = now + SERVER_PROBE.first_max;
             return Err((Hold::Servers, self.stuck_until));
         }
-        self.queue.remove(&number);
+        self.queue.remove(number);
         self.told = None;
         self.shared.is_behind = now - write.items[0].started_at > BEHIND_AFTER;
         self.timers.hasten(number, &mut write.timer, now);
@@ -195,39 +233,49 @@ impl Sender {
         let limits = self.shared.batch_limits(now);
         // Chunks that were started while the rate was lower, as in an outage, may share by now.
         while self.share_transfers
-            && let Some(&number) = self.queue.first()
+            && let Some(number) = self.queue.first()
             && self.writes[&number].may_join_batch(limits)
         {
-            self.queue.pop_first();
-            let write = self.writes.remove(&number).expect("a queued write exists");
-            write.items.into_iter().for_each(|item| self.batcher.insert(number, item));
+            self.move_to_batcher(number);
         }
         let due_at = self.batcher.due_at(self.shared.window.open_shared(), limits);
-        if let Some(number) = self.batcher.first_number()
-            && due_at <= now
-            && self.queue.first().is_none_or(|&first| number < first)
-        {
-            self.queue_batch(now);
+        if due_at > now {
+            return due_at;
+        }
+        let Some(from) = self.next_batch(now) else { return Time::NEVER };
+        if self.next_turn(now).is_none_or(|first| from < first.place) {
+            self.queue_batch(now, from);
         }
         due_at
     }
 
-    fn queue_batch(&mut self, now: Time) -> Option<u64> {
-        let number = self.batcher.first_number()?;
-        let items = self.batcher.take_batch(self.shared.batch_limits(now));
+    fn move_to_batcher(&mut self, number: u64) {
+        self.queue.remove(number);
+        let write = self.writes.remove(&number).expect("a queued write exists");
+        write.items.into_iter().for_each(|item| self.batcher.insert(number, item));
+    }
+
+    /// The first chunk of the next batch, unless that could not end in time.
+    fn next_batch(&self, now: Time) -> Option<u64> {
+        let forecast = &self.shared.window.forecast;
+        let next = self.batcher.next_turn(now, forecast)?;
+        forecast.admits(now, next).then_some(next.place)
+    }
+
+    fn queue_batch(&mut self, now: Time, number: u64) -> u64 {
+        let items = self.batcher.take_batch(number, self.shared.batch_limits(now));
         items.iter().for_each(|item| self.numbers.insert(item.token, number));
-        self.writes.insert(number, Box::new(Write::batch(number, items)));
-        self.queue.insert(number);
-        Some(number)
+        self.enqueue(number, Write::batch(number, items));
+        number
     }
 
     /// Takes out of a queued write the chunks that an earlier try has decided, that the caller has
     /// finished, or that have waited too long. The write goes if none is left.
     fn drop_unwanted_items(&mut self, now: Time, number: u64, net: &mut NetOut) {
         let write = self.writes.get_mut(&number).expect("a queued write exists");
-        let likely_duration = self.shared.window.likely_duration();
+        let forecast = &self.shared.window.forecast;
         let unwanted =
-            |item: &Item| item.fate != Fate::Undecided || item.is_too_late(now, likely_duration);
+            |item: &Item| item.fate != Fate::Undecided || item.is_too_late(now, forecast);
         for Item { token, fate, .. } in write.remove_items(unwanted) {
             if fate != Fate::Gone {
                 self.numbers.remove(token);
@@ -250,8 +298,11 @@ impl Sender {
     fn tell_queue(&mut self, refusal: Refusal) {
         let shared = &mut self.shared;
         let from = self.told.filter(|(told, _)| *told == refusal).map_or(0, |(_, below)| below);
-        for number in self.queue.range(from..) {
-            self.writes.get_mut(number).expect("a queued write exists").on_refusal(refusal, shared);
+        for number in self.queue.numbers(from..) {
+            self.writes
+                .get_mut(&number)
+                .expect("a queued write exists")
+                .on_refusal(refusal, shared);
         }
         for item in self.batcher.items_from(from) {
             item.on_refusal(refusal, &mut shared.notices);

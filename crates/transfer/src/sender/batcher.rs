@@ -16,14 +16,16 @@
 use std::collections::BTreeMap;
 
 use chunkcast_wire::timeouts::BATCH_DELAY_MAX;
-use chunkcast_wire::{Chunk, MAX_BATCH_CHUNKS, Time};
+use chunkcast_wire::{Backlog, Chunk, Forecast, MAX_BATCH_CHUNKS, NextUp, Time, Waiting};
 
 use super::item::Item;
-use super::payload::{OFFER_ROOM_BYTES, naming_bytes};
+use super::payload::naming_bytes;
 use super::window::Throughput;
 
 /// What a batch may hold at any rate. A batch of this size is sent without asking for credit.
 pub const BASE_BATCH_BYTES: usize = 240 << 10;
+/// Likewise for the names of its chunks.
+const BASE_BATCH_NAMES_BYTES: usize = 1289;
 /// Beyond this, a transfer's fixed cost is a small part of the whole.
 const CHEAP_BATCH_BYTES: usize = 4 << 20;
 /// A batch grows further only so that a window has no more than so many, which is 640 a second, or while
@@ -51,7 +53,7 @@ pub struct BatchLimits {
     /// The largest chunk that shares a transfer.
     pub chunk_bytes: usize,
     bytes: usize,
-    /// Whatever this is, a batch may have as many as its offer can name.
+    /// Whatever this is, a batch may have as many as [`BASE_BATCH_NAMES_BYTES`] can name.
     chunks: usize,
     is_in_a_crowd: bool,
 }
@@ -91,6 +93,8 @@ pub struct Batcher {
     /// Bounded by the caller, who holds these chunks' bytes too.
     waiting: BTreeMap<u64, Item>,
     bytes: usize,
+    /// The chunks and the bytes of the last batch, which the next ones will be like.
+    last_batch: (usize, usize),
 }
 
 impl Batcher {
@@ -107,6 +111,19 @@ impl Batcher {
         self.waiting.keys().next().copied()
     }
 
+    /// The first chunk of the next batch, and what that batch would ask for.
+    pub fn next_turn(&self, now: Time, forecast: &Forecast) -> Option<NextUp> {
+        let ends = (self.first_number()?, *self.waiting.keys().next_back()?);
+        let (chunks, bytes) = self.last_batch;
+        let batches = self.waiting.len().div_ceil(chunks.max(1));
+        let bytes = bytes.min(self.bytes);
+        let at = |number| {
+            let (&number, item) = self.waiting.range(number..).next().expect("it is in the queue");
+            (number, Waiting { bytes, deadline: item.deadline })
+        };
+        Some(forecast.choose(now, ends, Backlog::of(batches, bytes), at))
+    }
+
     pub fn items_from(&mut self, number: u64) -> impl Iterator<Item = &mut Item> {
         self.waiting.range_mut(number..).map(|(_, item)| item)
     }
@@ -119,8 +136,9 @@ impl Batcher {
     /// When the next batch should go, given how many are open now.
     pub fn due_at(&self, open_batches: usize, limits: BatchLimits) -> Time {
         let Some((_, oldest)) = self.waiting.first_key_value() else { return Time::NEVER };
-        let is_full =
-            || self.waiting.len() > MAX_BATCH_CHUNKS || self.waiting.len() > self.fitting(limits);
+        let is_full = || {
+            self.waiting.len() > MAX_BATCH_CHUNKS || self.waiting.len() > self.fitting(0, limits)
+        };
         let (most_open, fair_bytes) = MAX_OPEN_FOR_FAIR_BATCH;
         if open_batches < MAX_OPEN_FOR_PARTIAL_BATCH
             || is_full()
@@ -132,28 +150,35 @@ impl Batcher {
         oldest.started_at + BATCH_DELAY_MAX
     }
 
-    /// Takes the oldest chunks, as many as fit one transfer.
-    pub fn take_batch(&mut self, limits: BatchLimits) -> Vec<Item> {
+    /// Takes the oldest chunks from number `from` on, as many as fit one transfer.
+    pub fn take_batch(&mut self, from: u64, limits: BatchLimits) -> Vec<Item> {
         // The limits may have fallen below the first chunk while it waited.
-        let count = self.fitting(limits).max(1);
-        // Popping them one by one would shift the others of their node each time.
-        let first_left = self.waiting.keys().nth(count).copied();
-        let left = first_left.map(|number| self.waiting.split_off(&number)).unwrap_or_default();
-        let batch = Vec::from_iter(std::mem::replace(&mut self.waiting, left).into_values());
-        self.bytes -= batch.iter().map(|item| item.bytes.len()).sum::<usize>();
+        let count = self.fitting(from, limits).max(1);
+        let batch = if self.first_number() < Some(from) {
+            let taken = self.waiting.extract_if(from.., |_, _| true).take(count);
+            Vec::from_iter(taken.map(|(_, item)| item))
+        } else {
+            // Popping them one by one would shift the others of their node each time.
+            let first_left = self.waiting.keys().nth(count).copied();
+            let left = first_left.map(|number| self.waiting.split_off(&number)).unwrap_or_default();
+            Vec::from_iter(std::mem::replace(&mut self.waiting, left).into_values())
+        };
+        self.last_batch = (batch.len(), batch.iter().map(|item| item.bytes.len()).sum());
+        self.bytes -= self.last_batch.1;
         batch
     }
 
-    fn fitting(&self, limits: BatchLimits) -> usize {
+    fn fitting(&self, from: u64, limits: BatchLimits) -> usize {
         let (mut chunks, mut offer_bytes, mut data_bytes) = (0, 0, 0);
         let fits = |item: &&Item| {
             chunks += 1;
             offer_bytes += naming_bytes(&item.chunk);
             data_bytes += item.bytes.len();
-            (offer_bytes <= OFFER_ROOM_BYTES || chunks <= limits.chunks)
+            (offer_bytes <= BASE_BATCH_NAMES_BYTES || chunks <= limits.chunks)
                 && data_bytes <= limits.bytes
         };
-        self.waiting.values().take(MAX_BATCH_CHUNKS).take_while(fits).count()
+        let items = self.waiting.range(from..).map(|(_, item)| item);
+        items.take(MAX_BATCH_CHUNKS).take_while(fits).count()
     }
 }
 
@@ -174,7 +199,7 @@ mod tests {
             batcher.insert(number, item);
         }
         let throughput = Throughput { bytes: mb_s * 50_000, chunks: mb_s * 50_000 / size };
-        batcher.take_batch(BatchLimits::new(throughput, f64::INFINITY, false)).len()
+        batcher.take_batch(0, BatchLimits::new(throughput, f64::INFINITY, false)).len()
     }
 
     #[test]

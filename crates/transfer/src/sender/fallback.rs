@@ -20,6 +20,11 @@ impl Fallback {
         self.lost_from.is_some()
     }
 
+    /// Whether groups do not even get offers, and an earlier trial has shown that it was not just loss.
+    pub fn has_no_groups(&self) -> bool {
+        self.lost_from == Some(0) && self.trials > 1
+    }
+
     pub fn allows_group(&self, now: Time) -> bool {
         self.lost_from.is_none() || now >= self.next_trial
     }

@@ -1,9 +1,7 @@
 //! One chunk that the caller has started, alone in its write or sharing it with others.
 
-use std::time::Duration;
-
 use bytes::Bytes;
-use chunkcast_wire::{Chunk, REPLICAS, Refusal, ServerId, Time, Verdict};
+use chunkcast_wire::{Chunk, Forecast, REPLICAS, Refusal, ServerId, Time, Verdict, Waiting};
 use smallvec::SmallVec;
 
 use super::api::{Notices, SenderEvent};
@@ -26,7 +24,7 @@ pub struct Item {
     pub started_at: Time,
     /// It has left a write, and joins no batch again.
     pub goes_alone: bool,
-    deadline: Time,
+    pub deadline: Time,
     verdicts: SmallVec<[(ServerId, Verdict); REPLICAS]>,
     refusal: Option<Refusal>,
     told_busy: bool,
@@ -53,11 +51,9 @@ impl Item {
         Item { goes_alone: true, ..self.clone() }
     }
 
-    /// Whether it has spent most of its time in the queue, and what is left is less than a write
-    /// takes. Sending it would be wasted work. In a queue that is longer than the callers' timeout,
-    /// every chunk would be such a one, and the writer would be busy but acknowledge nothing.
-    pub fn is_too_late(&self, now: Time, likely_duration: Duration) -> bool {
-        self.deadline - now < likely_duration.min(now - self.started_at)
+    pub fn is_too_late(&self, now: Time, forecast: &Forecast) -> bool {
+        let work = Waiting { bytes: self.bytes.len(), deadline: self.deadline };
+        forecast.is_hopeless(now, work, now - self.started_at)
     }
 
     pub fn on_refusal(&mut self, refusal: Refusal, notices: &mut Notices) {

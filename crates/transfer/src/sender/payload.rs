@@ -8,7 +8,7 @@ use super::batcher::BASE_BATCH_BYTES;
 use super::item::Item;
 
 /// What an offer has left for naming chunks.
-pub const OFFER_ROOM_BYTES: usize = MAX_CONTROL_BYTES - 107;
+const OFFER_ROOM_BYTES: usize = MAX_CONTROL_BYTES - 107;
 
 /// More would be most of an offer, which each member reads again whenever it is repeated.
 const MOST_NAMES_IN_OFFER: usize = 5;
@@ -63,5 +63,25 @@ impl Payload {
 
     pub fn size(&self) -> u32 {
         self.total_bytes() as u32
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use chunkcast_wire::{ChunkId, DATA_OVERHEAD_BYTES};
+
+    use super::*;
+
+    #[test]
+    fn an_offer_names_no_more_long_ids_than_fit_the_least_mtu() {
+        let item = |n: u64| {
+            let chunk = Chunk::of(ChunkId::new(&format!("{n:0250}")).unwrap(), &[]).unwrap();
+            Item::new(Time::ZERO, n, chunk, Default::default(), Time::NEVER)
+        };
+        for count in 1..=MOST_NAMES_IN_OFFER as u64 {
+            let payload = Payload::of(&Vec::from_iter((0..count).map(item)), Suspects::default());
+            let names = codec::encoded_len(&payload.chunks_for_offer());
+            assert!(names + MAX_CONTROL_BYTES - OFFER_ROOM_BYTES + DATA_OVERHEAD_BYTES <= 1280);
+        }
     }
 }

@@ -180,6 +180,12 @@ impl Peer {
         with_company(bytes) / self.capacity(now).min(pace) + self.disk_seconds(now)
     }
 
+    /// How long `bytes` would take beside the transfers that fill its port, if any do.
+    pub fn seconds_in_crowd(&self, now: Time, bytes: usize) -> Option<f64> {
+        let is_full = self.transfers > 0 && self.load >= CROWDED_LOAD && self.is_fresh(now);
+        is_full.then(|| bytes as f64 * (f64::from(self.transfers) + 1.0) / self.capacity)
+    }
+
     /// Whether even its whole port would delay `bytes` that go at `pace`. One that is merely shared can
     /// keep up: overrunning it would hurt other writers. While it has room, a short delay does no harm.
     pub fn cannot_keep_up(&self, now: Time, pace: f64, bytes: usize) -> bool {

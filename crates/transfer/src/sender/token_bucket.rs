@@ -8,7 +8,8 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use chunkcast_wire::{
-    Addr, Burst, Control, DATA_OVERHEAD_BYTES, KeyId, Message, NetOut, Time, Transmit, codec,
+    Addr, Burst, Control, DATA_OVERHEAD_BYTES, KeyId, Message, NetOut, StreamId, StreamOp, Time,
+    Transmit, codec,
 };
 
 use crate::LEAST_BURST_BYTES;
@@ -36,6 +37,8 @@ const MAX_WAITING: usize = 4096;
 const MESSAGE_OVERHEAD: (usize, usize) = (24, 4);
 /// Those of one poll share a packet, which with its acknowledgement takes this many more.
 const SEGMENT_OVERHEAD_BYTES: usize = 140;
+/// What a client sends to open a stream: TCP's and TLS's handshakes, with its certificate.
+const HANDSHAKE_BYTES: usize = 4096;
 /// Lesser messages may be this far ahead of their half of the rate, so that many share a packet.
 const LESSER_AHEAD: Duration = Duration::from_millis(25);
 /// The load is averaged over about this long.
@@ -58,6 +61,10 @@ pub struct TokenBucket {
     load: (f64, Time),
     waiting: VecDeque<(Addr, Control, usize)>,
     scratch: Vec<u8>,
+    /// What waits to leave on streams. Nothing but heartbeats adds to it meanwhile.
+    held: VecDeque<(StreamId, StreamOp)>,
+    /// The tokens that messages have drawn ahead, and that have not left yet.
+    prepaid: usize,
 }
 
 impl TokenBucket {
@@ -82,6 +89,8 @@ impl TokenBucket {
             load: (0.0, Time::ZERO),
             waiting,
             scratch,
+            held: VecDeque::new(),
+            prepaid: 0,
         }
     }
 
@@ -146,15 +155,57 @@ impl TokenBucket {
             return Ok(0);
         }
         let at = self.holds_at(now, -MOST_DEBT_BYTES);
-        if at > now {
-            return Err(at);
+        if at > now || !self.held.is_empty() {
+            return Err(at.max(now + LESSER_AHEAD * u32::from(at <= now)));
         }
-        let own_bytes = codec::encoded_len(message);
         let shared_bytes = if self.message_at == Some(now) { 0 } else { SEGMENT_OVERHEAD_BYTES };
-        let bytes = own_bytes + shared_bytes + MESSAGE_OVERHEAD.0 + own_bytes / MESSAGE_OVERHEAD.1;
+        let bytes = stream_bytes(message) + shared_bytes;
         self.spend(bytes);
-        self.message_at = Some(now);
+        (self.message_at, self.prepaid) = (Some(now), self.prepaid + bytes);
         Ok(bytes)
+    }
+
+    /// Charges all that is to leave on streams, and holds back what must wait. Returns until when.
+    pub fn pass_streams(&mut self, now: Time, net: &mut NetOut) -> Time {
+        if self.rate.is_infinite() {
+            return Time::NEVER;
+        }
+        self.held.extend(net.stream_ops.drain(..));
+        let mut last_stream = None;
+        while let Some((stream, op)) = self.held.front() {
+            let bytes = match op {
+                StreamOp::Open(_) => HANDSHAKE_BYTES,
+                StreamOp::Send(message) if last_stream.replace(*stream) == Some(*stream) => {
+                    stream_bytes(message)
+                }
+                StreamOp::Send(message) => stream_bytes(message) + SEGMENT_OVERHEAD_BYTES,
+                StreamOp::Close => SEGMENT_OVERHEAD_BYTES,
+                StreamOp::Prioritize | StreamOp::Gather(_) => 0,
+            };
+            let (owed, at) =
+                (bytes.saturating_sub(self.prepaid), self.holds_at(now, -MOST_DEBT_BYTES));
+            if owed > 0 && at > now {
+                return at;
+            }
+            self.prepaid -= bytes - owed;
+            self.spend(owed);
+            self.count_as_lesser(now, owed);
+            net.stream_ops.extend(self.held.pop_front());
+        }
+        self.prepaid = 0;
+        Time::NEVER
+    }
+
+    /// When there is room for messages that draw no tokens ahead, if there is none now.
+    pub fn lesser_wait(&self, now: Time) -> Option<Time> {
+        let for_held = if self.held.is_empty() { Duration::ZERO } else { LESSER_AHEAD };
+        let wait = (self.lesser_until - (now + LESSER_AHEAD)).max(for_held);
+        (!wait.is_zero()).then(|| now + wait)
+    }
+
+    fn count_as_lesser(&mut self, now: Time, bytes: usize) {
+        self.lesser_until =
+            self.lesser_until.max(now) + Duration::from_secs_f64(2.0 * bytes as f64 / self.rate);
     }
 
     /// The same for messages that together may take only half of the rate.
@@ -163,8 +214,7 @@ impl TokenBucket {
             return Err(now + (self.lesser_until - (now + LESSER_AHEAD)));
         }
         let bytes = self.message(now, message)?;
-        self.lesser_until =
-            self.lesser_until.max(now) + Duration::from_secs_f64(2.0 * bytes as f64 / self.rate);
+        self.count_as_lesser(now, bytes);
         Ok(bytes)
     }
 
@@ -208,6 +258,11 @@ impl TokenBucket {
         self.filled_at = self.filled_at.max(now);
         now + Duration::from_nanos(((tokens - self.tokens) / self.rate * 1e9).ceil() as u64)
     }
+}
+
+fn stream_bytes(message: &Message) -> usize {
+    let own_bytes = codec::encoded_len(message);
+    own_bytes + MESSAGE_OVERHEAD.0 + own_bytes / MESSAGE_OVERHEAD.1
 }
 
 #[cfg(test)]

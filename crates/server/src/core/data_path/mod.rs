@@ -23,7 +23,7 @@ use chunkcast_store::{Done, Failure, Job, PartialRecord};
 use chunkcast_transfer::{ArrivalId, Keep, Receiver, ReceiverConfig, Ticket};
 use chunkcast_wire::{
     Assembler, BeamlineVitals, Chunk, ClusterMap, Coalescing, Control, Destination, Digest,
-    DiskClass, Grant, Ingest, KeyId, NetOut, Offer, Pieces, Refusal, Reply, Source, Stage,
+    DiskClass, Grant, Ingest, KeyId, Message, NetOut, Offer, Pieces, Refusal, Reply, Source, Stage,
     StreamId, Suspects, Time, TransferId,
 };
 
@@ -176,7 +176,7 @@ impl DataPath {
         result: Result<Done, Failure>,
     ) -> Option<Result<Reply, Failure>> {
         let (stream, size) = (read.from.stream, read.slice.encoded_bytes());
-        if !self.reads.on_read(now, stream, size) {
+        if !self.reads.on_read(now, read) {
             return None;
         }
         let reply = result.map(|done| match done {
@@ -210,6 +210,7 @@ impl DataPath {
     pub fn on_tick(&mut self, now: Time) {
         self.write_ahead.measure_rate(now, self.metrics.ingest.kept_bytes);
         self.write_ahead.on_tick(now);
+        self.reads.on_tick(now);
     }
 
     /// A stream that holds memory and takes no replies. It is named until it is closed.
@@ -239,9 +240,12 @@ impl DataPath {
         }
     }
 
-    /// Sends the statuses and NACKs that are due, and returns when to call again. New transfers get
+    /// Sends the statuses, NACKs and refusals of reads that are due, and returns when to call again. New transfers get
     /// the `refusal`, if there is one, and open ones go on.
     pub fn poll(&mut self, now: Time, refusal: Option<Refusal>, net: &mut NetOut) -> Time {
+        while let Some(Read { from, number, .. }) = self.reads.next_refused() {
+            net.send(from.stream, Message::Reply { number, reply: Reply::Refused(Refusal::Busy) });
+        }
         self.receiver.set_refusal(refusal);
         let sent = net.transmits.len();
         let wake = self.receiver.poll(now, net);

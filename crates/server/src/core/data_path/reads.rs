@@ -5,11 +5,17 @@
 //! and a key may each use only a part of the memory. A stream that holds nothing may always start
 //! one read from a reserve, which no single key can use up. And if even that is not enough, the
 //! stream that has been stalled for longest is closed.
+//!
+//! A read that has gone to a disk cannot be taken back, and a hard disk takes many seconds for as many as fit in the
+//! memory. So the disks get only what they [can end in time](Forecast). While they have that, the reads that would
+//! wait for long behind it are refused, those of the greediest reader first.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use chunkcast_wire::{
-    FairQueue, KeyFingerprint, MAX_CHUNK_BYTES, Requester, Shares, StreamId, Time, timeouts,
+    Begun, FairQueue, Forecast, KeyFingerprint, MAX_CHUNK_BYTES, Requester, Shares, StreamId, Time,
+    timeouts,
 };
 
 use crate::core::jobs::Read;
@@ -20,6 +26,15 @@ const MAX_WAITING: usize = 12_288;
 const MIN_CHARGE_BYTES: usize = 64 << 10;
 /// A key that is over its share may start only reads that are this many times smaller than what it has left.
 const SMALLER_BY: usize = 4;
+/// A request names no deadline. These leave a read with a timeout of 2 s time to arrive: how long the reads at the
+/// disks may take, and how long those and the ones that wait.
+const MAX_AT_DISKS: Duration = Duration::from_millis(400);
+const MAX_WAIT_FOR_DISKS: Duration = Duration::from_millis(800);
+/// So many may be at the disks in any case, and so many until one has shown their rate.
+const LEAST_AT_DISKS: usize = 4;
+const FIRST_AT_DISKS: usize = 64;
+/// A read that a disk has had for this long counts no more, so that a hung disk keeps no reader from the others.
+const STUCK_AT_DISK: Duration = Duration::from_secs(2);
 
 pub struct ReadQueue {
     memory_bytes: usize,
@@ -30,6 +45,10 @@ pub struct ReadQueue {
     accounts: BTreeMap<StreamId, Account>,
     /// The stream whose read is at the disk although it yields to writes.
     yielding: Option<StreamId>,
+    /// It counts reads and not their bytes, so all are of one size there.
+    forecast: Forecast,
+    /// By stream and number. The memory bounds it.
+    at_disks: BTreeMap<(StreamId, u64), Begun>,
 }
 
 /// A stream that holds memory.
@@ -59,6 +78,8 @@ impl ReadQueue {
             charged: Shares::new(memory_bytes),
             accounts: BTreeMap::new(),
             yielding: None,
+            forecast: Forecast::default(),
+            at_disks: BTreeMap::new(),
         }
     }
 
@@ -80,6 +101,9 @@ impl ReadQueue {
         now: Time,
         yields: impl Fn(KeyFingerprint) -> bool,
     ) -> Option<Read> {
+        if self.are_disks_full() {
+            return None;
+        }
         let read = self.waiting.pop_if(|read| {
             may_start(read, &self.charged, self.memory_bytes)
                 && (self.yielding.is_none() || !yields(read.from.key))
@@ -90,11 +114,46 @@ impl ReadQueue {
         self.charged.add(from, cost);
         let new = Account { from, reading: 0, closed: false, moved_at: now, replied_at: now };
         self.accounts.entry(from.stream).or_insert(new).reading += cost;
+        let begun = self.forecast.begin(now, 0);
+        // A reader may use a number twice.
+        if let Some(earlier) = self.at_disks.insert((from.stream, read.number), begun) {
+            self.forecast.abandon(earlier);
+        }
         Some(read)
     }
 
-    /// The disk has finished a read of `size` bytes. Returns whether its stream is still open.
-    pub fn on_read(&mut self, now: Time, stream: StreamId, size: usize) -> bool {
+    fn are_disks_full(&self) -> bool {
+        let needed = self.forecast.needed(0, 1);
+        let is_known = !needed.is_zero();
+        self.at_disks.len() >= if is_known { LEAST_AT_DISKS } else { FIRST_AT_DISKS }
+            && (needed > MAX_AT_DISKS || !is_known)
+    }
+
+    /// A read that would wait too long for the disks, and must be refused as busy.
+    pub fn next_refused(&mut self) -> Option<Read> {
+        // So few may be all that a modest reader has beside a greedy one.
+        let waiting = self.waiting_shares.total();
+        if waiting <= LEAST_AT_DISKS
+            || !self.are_disks_full()
+            || self.forecast.needed(0, waiting) <= MAX_WAIT_FOR_DISKS
+        {
+            return None;
+        }
+        self.waiting.pop_greediest().inspect(|read| self.waiting_shares.remove(read.from, 1))
+    }
+
+    pub fn on_tick(&mut self, now: Time) {
+        for (_, begun) in self.at_disks.extract_if(.., |_, it| now - it.at() >= STUCK_AT_DISK) {
+            self.forecast.abandon(begun);
+        }
+    }
+
+    /// The disk has finished a read. Returns whether its stream is still open.
+    pub fn on_read(&mut self, now: Time, read: &Read) -> bool {
+        let (stream, size) = (read.from.stream, read.slice.encoded_bytes());
+        if let Some(begun) = self.at_disks.remove(&(stream, read.number)) {
+            self.forecast.end(now, begun, 1.0);
+        }
         self.yielding.take_if(|yielding| *yielding == stream);
         let Some(account) = self.accounts.get_mut(&stream) else { return false };
         if account.reading == self.charged.of_stream(stream) {
@@ -200,7 +259,7 @@ mod tests {
             while queue.push(read(1, stream, size)) {}
         }
         while let Some(read) = queue.start_next(Time::ZERO, |_| false) {
-            queue.on_read(Time::ZERO, read.from.stream, size);
+            queue.on_read(Time::ZERO, &read);
         }
         queue
     }
@@ -212,7 +271,7 @@ mod tests {
         assert_eq!(queue.start_next(Time::ZERO, |_| false), Some(read(1, 1, 0)));
         queue.on_closed(StreamId::Accepted(1));
         assert_eq!(queue.start_next(Time::ZERO, |_| false), None);
-        assert!(!queue.on_read(Time::ZERO, StreamId::Accepted(1), 0));
+        assert!(!queue.on_read(Time::ZERO, &read(1, 1, 0)));
         assert_eq!(queue.start_next(Time::ZERO, |_| false), Some(read(1, 2, 0)));
     }
 
@@ -227,7 +286,7 @@ mod tests {
             Vec::from_iter(reads.map(|it| it.from.stream))
         };
         assert_eq!(started(&mut queue), [1, 3, 4].map(StreamId::Accepted));
-        queue.on_read(Time::ZERO, StreamId::Accepted(1), 0);
+        queue.on_read(Time::ZERO, &read(1, 1, 0));
         assert_eq!(started(&mut queue), [StreamId::Accepted(2)]);
     }
 
@@ -279,7 +338,7 @@ mod tests {
         for stream in 0..2 {
             assert!(queue.push(read(1, stream, 60_000_000)));
             queue.start_next(Time::ZERO, |_| false).unwrap();
-            queue.on_read(Time::ZERO, StreamId::Accepted(stream), 60_000_000);
+            queue.on_read(Time::ZERO, &read(1, stream, 60_000_000));
             queue.on_leaving(now, StreamId::Accepted(stream));
         }
         assert!(!queue.push(read(1, 2, 60_000_000)));

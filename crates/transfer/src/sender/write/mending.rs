@@ -88,6 +88,15 @@ impl Write {
                 }
             }
         };
+        // Groups are known to fail, and this trial has shown nothing else.
+        if fell_silent
+            && shared.fallback.has_no_groups()
+            && self.outbounds.iter().all(Outbound::is_multicast)
+            && self.members().all(|it| it.heard_at.is_none())
+        {
+            self.strikes += STRIKES_FOR_UNICAST;
+            return None;
+        }
         let is_short = fell_silent && self.members().filter(|it| !it.silent).count() < REPLICAS;
         if is_short {
             // So many seldom fail together, so the questions may have been lost.
