@@ -14,8 +14,10 @@
 //! nobody is told.
 //! The [`GREY_SEEDS`] add machines that lose packets, flap, stall or are slow.
 //! The [`UPGRADE_SEEDS`] add an upgrade.
+//! The [`LIMIT_SEEDS`] draw cases of their own.
 
 mod grey;
+mod limits;
 mod themes;
 mod upgrade;
 
@@ -29,6 +31,7 @@ use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
+pub use self::limits::{LIMIT_SEEDS, Limit, draw_limit};
 use self::themes::Theme;
 use crate::seeds::{PINNED_SEEDS, has_multicast};
 use crate::{Hazards, Transport, transport_of};
@@ -51,6 +54,9 @@ const KINDS: [FaultKind; 12] = {
 struct Dice(SmallRng);
 
 pub fn draw(seed: u64) -> Workload {
+    if LIMIT_SEEDS.contains(&seed) {
+        return draw_limit(seed).0;
+    }
     let mut dice = Dice(SmallRng::seed_from_u64(mix(&[seed])));
     let duration_s = dice.one_of(&[2.0, 4.0, 6.0, 12.0]);
     let mut workload = Workload {
@@ -126,6 +132,9 @@ fn may_need_resume(workload: &Workload) -> bool {
 
 /// A quarter of the seeds have no hazards.
 pub fn draw_hazards(seed: u64) -> Hazards {
+    if LIMIT_SEEDS.contains(&seed) {
+        return Hazards::default();
+    }
     let mut dice = Dice(SmallRng::seed_from_u64(mix(&[seed, 2])));
     let untold = |salt, percent| seed >= FIRST_HEAVY_SEED && mix(&[seed, salt]) % 100 < percent;
     let (untold_servers, untold_writers) = (untold(31, 50), untold(32, 30));

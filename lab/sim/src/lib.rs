@@ -41,7 +41,10 @@ mod world;
 pub use chunkcast_transfer::Transport;
 pub use costs::{Cost, Costs, Ledger, Node, Work};
 pub use disaster::{Breach, Disaster, FIRST_SEED_WITH_UPKEEP, try_disaster};
-pub use draw::{FIRST_HARD_SEED, FIRST_HEAVY_SEED, GREY_SEEDS, UPGRADE_SEEDS, draw, draw_hazards};
+pub use draw::{
+    FIRST_HARD_SEED, FIRST_HEAVY_SEED, GREY_SEEDS, LIMIT_SEEDS, Limit, UPGRADE_SEEDS, draw,
+    draw_hazards, draw_limit,
+};
 pub use hazards::Hazards;
 pub use holding::{Holding, try_holds};
 pub use layers::{Layers, Wrong, try_layers};

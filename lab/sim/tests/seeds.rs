@@ -75,6 +75,16 @@ fn a_chunk_that_is_first_seen_as_the_cluster_heals_is_read_back() {
 }
 
 #[test]
+fn a_late_reply_of_a_returning_holder_has_no_read_shed() {
+    assert_each_seed_passes(&[902_109, 908_458]);
+}
+
+#[test]
+fn a_trial_of_multicast_that_nobody_answers_ends_at_once() {
+    assert_each_seed_passes(&[901_070]);
+}
+
+#[test]
 fn an_overloaded_reader_is_told_busy() {
     assert_each_seed_passes(&[12_000_945, 12_001_863, 12_007_062]);
 }
