@@ -10,7 +10,7 @@ use chunkcast_client::{Bytes, ChunkId, Error, Placement};
 use chunkcast_wire::{Chunk, Digest, INTERNAL_PREFIX};
 use tokio::time::Instant;
 
-use crate::format::{MANIFEST_BYTES, Manifest, Naming, PART_BYTES, Part, folder_of};
+use crate::format::{MANIFEST_BYTES, Manifest, Naming, PART_BYTES, Part, folder_of, internal_id};
 use crate::{Content, Files};
 
 /// S3's bounds on a multipart upload.
@@ -45,9 +45,25 @@ struct Mending<'a> {
 struct Hidden {
     ids: HashSet<ChunkId>,
     sizes: BTreeSet<usize>,
+    /// Those of [`Files::note_token`] for this file.
+    tokens: Vec<u128>,
+}
+
+/// The bytes of the chunk whose name has the token of this file's manifest.
+fn token_note(id: &ChunkId) -> Bytes {
+    Bytes::copy_from_slice(&Digest::of(format!("token of {id}").as_bytes()).0)
 }
 
 impl Files {
+    /// Call it once a conditional write has won. No search could find the token in its manifest, so
+    /// this leaves it in the name of a hidden chunk, which the log keeps if every copy is lost.
+    pub async fn note_token(&self, id: &ChunkId, token: u128) -> Result<(), Error> {
+        let mut name = Digest([0; 32]);
+        name.0[..size_of::<u128>()].copy_from_slice(&token.to_be_bytes());
+        let put = self.client.put(internal_id(id, name)?, token_note(id));
+        put.await.map(drop).map_err(|failed| failed.error)
+    }
+
     /// Settles a write to an ID that holds another chunk. The write's timeout runs from `began`.
     pub(crate) async fn settle_or_mend(
         &self,
@@ -121,7 +137,7 @@ impl Mending<'_> {
     ) -> Result<Option<(Manifest, Vec<Part>)>, Error> {
         for step in self.likely_steps(hidden).await? {
             let parts = self.cut(step).await?;
-            if let Some(manifest) = self.manifest_if(wanted, &parts) {
+            if let Some(manifest) = self.manifest_if(hidden, wanted, &parts) {
                 return Ok(Some((manifest, parts)));
             }
         }
@@ -139,8 +155,9 @@ impl Mending<'_> {
             self.parts_that_begin(&bytes, hidden)
         };
         let parts =
-            find_cut(self.size, parts_at, |it| self.manifest_if(wanted, it).is_some()).await?;
-        Ok(parts.and_then(|parts| Some((self.manifest_if(wanted, &parts)?, parts))))
+            find_cut(self.size, parts_at, |it| self.manifest_if(hidden, wanted, it).is_some())
+                .await?;
+        Ok(parts.and_then(|parts| Some((self.manifest_if(hidden, wanted, &parts)?, parts))))
     }
 
     fn naming(&self) -> Naming {
@@ -148,21 +165,27 @@ impl Mending<'_> {
     }
 
     /// That of these parts, if it has the `wanted` digest.
-    fn manifest_if(&self, wanted: Digest, parts: &[Part]) -> Option<Manifest> {
+    fn manifest_if(&self, hidden: &Hidden, wanted: Digest, parts: &[Part]) -> Option<Manifest> {
         let Mending { size, digest, .. } = *self;
-        let (part_list, nonce) =
-            (Digest::of(&Part::encode_list(parts)), self.manifest.map_or(0, |it| it.nonce));
-        let manifest = Manifest { naming: self.naming(), size, digest, part_list, nonce };
-        (Digest::of(&manifest.encode(self.id)) == wanted).then_some(manifest)
+        let part_list = Digest::of(&Part::encode_list(parts));
+        let known = self.manifest.map_or(0, |it| it.nonce);
+        let nonces = std::iter::once(known).chain(hidden.tokens.iter().copied());
+        nonces
+            .map(|nonce| Manifest { naming: self.naming(), size, digest, part_list, nonce })
+            .find(|it| Digest::of(&it.encode(self.id)) == wanted)
     }
 
     async fn hidden_chunks(&self) -> Result<Hidden, Error> {
         let prefix = format!("{}{INTERNAL_PREFIX}", folder_of(self.id));
         let (mut hidden, mut after) = (Hidden::default(), None);
+        let note = Digest::of(&token_note(self.id));
         while hidden.ids.len() < MAX_LISTED_CHUNKS {
             let page = self.files.client.list(&prefix, after).await?;
             after = page.records.last().map(|it| it.chunk.id.clone());
             hidden.sizes.extend(page.records.iter().map(|it| it.chunk.size as usize));
+            let notes = page.records.iter().filter(|it| it.chunk.digest == note);
+            let names = notes.filter_map(|it| it.chunk.id.as_str().strip_prefix(&prefix));
+            hidden.tokens.extend(names.filter_map(|it| u128::from_str_radix(it, 16).ok()));
             hidden.ids.extend(page.records.into_iter().map(|it| it.chunk.id));
             if !page.more {
                 break;

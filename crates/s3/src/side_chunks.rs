@@ -25,6 +25,8 @@ use crate::errors::to_s3;
 
 /// How long a read in a minority looks for a chunk that may not exist.
 const MINORITY_PATIENCE: Duration = Duration::from_secs(2);
+/// For the note of a conditional write's token.
+const NOTE_PATIENCE: Duration = Duration::from_secs(5);
 /// Of one draft. Each takes a further upload of the same bytes to the same key, before any succeeds.
 const MAX_REVISIONS: u32 = 256;
 
@@ -192,6 +194,13 @@ pub async fn save_with<T>(
         finals.push((kind, final_name, bytes));
     }
     commit.await.map_err(to_s3)?;
+    if let IfPresent::Conflict { token } = write {
+        // The object is stored either way, and its writer must hear that it has won.
+        let briefly = Files::new(files.client().with_timeout(NOTE_PATIENCE));
+        if let Err(error) = briefly.note_token(id, token).await {
+            tracing::debug!(%error, %id, "a lost manifest of this object could not be mended");
+        }
+    }
     if finals.is_empty() {
         return Ok(());
     }

@@ -12,6 +12,7 @@ use chunkcast_series::core::{Call, ChainView, Effect, Index, Layout, Need, Reply
 use chunkcast_series::{Answers, Description, Error, Ticket};
 use chunkcast_wire::{Chunk, ChunkId, Holder, Placement, Record, ServerId, Time, WITHHELD_DIGEST};
 use rand::rngs::SmallRng;
+use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 
 const TIMEOUT: Duration = Duration::from_secs(10);
@@ -650,7 +651,7 @@ fn a_new_frame_does_not_wait_with_a_retry_for_a_pack_out_of_reach() {
 
 #[test]
 fn a_replay_mends_packs_that_cannot_be_read() {
-    for seed in 0..60 {
+    for seed in 0..120 {
         let (reads_hang, is_new_writer) = (seed % 2 == 0, seed % 3 == 0);
         let mut world = World::new(seed, Description::default(), 1);
         put_unevenly(&mut world, 0..30);
@@ -658,7 +659,11 @@ fn a_replay_mends_packs_that_cannot_be_read() {
         if is_new_writer {
             world.kill(0);
         }
-        for number in 0..30 {
+        let mut replay = Vec::from_iter(0..30);
+        if seed >= 60 {
+            replay.shuffle(&mut world.rng);
+        }
+        for number in replay {
             world.put(0, (0, number), content((0, number), 0));
             world.pass(Duration::from_millis(4));
         }

@@ -9,6 +9,6 @@
 **Cost.** One more listing for each read of a pack that takes over 250 ms.
 
 **Still open.** It takes all the pack's frames at once, in their first order, which is written only in the pack. Python's single puts raced for their places, so five of five replays mended nothing. Its writer now packs frames in the order of their puts.
-Sorting each new pack would also mend a replay in another order, at the price of a copy. It has not been tried. Each rotten pack also takes about 0.3 s of the timeout of the frames behind it, so a block with many needs a long one.
+It also tries the frames in the order of their numbers, so a replay in any order mends what was first written in order. What was first written out of order still needs that same order. Sorting each new pack would not cure that: it costs a copy on the writer's path, and which frames a pack has still depends on the order. Each rotten pack also takes about 0.3 s of the timeout of the frames behind it, so a block with many needs a long one.
 
 **Test.** `a_replay_mends_packs_that_cannot_be_read` and `other_bytes_do_not_mend_a_pack` in crates/series/tests/model.rs, `scripts/repro/interfaces/frame-does-not-mend-a-rotten-pack`, and `scripts/repro/interfaces/replay-does-not-mend-a-python-writers-pack`.

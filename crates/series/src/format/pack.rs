@@ -169,19 +169,18 @@ pub(crate) struct Pack {
 }
 
 impl Pack {
-    /// A pack of some of its frames.
     /// A pack with these frames of each of those. No slot may come twice.
     pub fn joining(packs: &[(&Pack, Slots)], layout: &Layout, block: Block) -> Pack {
-        let room = packs.iter().map(|(pack, _)| pack.bytes.len()).sum();
-        let (mut bytes, mut index) = (Vec::with_capacity(room), Index::default());
+        let (mut frames, mut index) = (Vec::new(), Index::default());
         for (pack, slots) in packs {
             for (slot, range) in pack.index.frames().filter(|(slot, _)| slots.contains(*slot)) {
                 index.push(slot, range.len() as u32);
-                bytes.extend_from_slice(&pack.bytes[range]);
+                frames.push(&pack.bytes[range]);
             }
         }
-        bytes.extend(index.trailer(layout, block));
-        Pack { bytes: bytes.into(), index }
+        let trailer = index.trailer(layout, block);
+        frames.push(&trailer);
+        Pack { bytes: frames.concat().into(), index }
     }
 }
 

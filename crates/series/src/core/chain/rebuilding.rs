@@ -66,7 +66,7 @@ impl Chain {
         true
     }
 
-    /// The frames must have been put in the same order as they were the first time.
+    /// The first time, the frames must have been put in the same order as now, or in that of their numbers.
     fn pack_like(&self, chunk: &Chunk, link: u32, cx: &Context) -> Option<Pack> {
         let mut wanted = Slots::within(0..cx.layout.last_slot(chunk.size) + 1);
         let mut there = Vec::from_iter(self.parcels.iter().filter(|it| it.reached == link));
@@ -81,7 +81,16 @@ impl Chain {
         }
         let sizes = bytes..=bytes + Index::max_trailer_bytes(cx.layout);
         let fits = !shares.is_empty() && sizes.contains(&(chunk.size as usize));
-        let pack = fits.then(|| Pack::joining(&shares, cx.layout, cx.block));
-        pack.filter(|pack| Digest::of(&pack.bytes) == chunk.digest)
+        let in_slot_order = || {
+            let singly =
+                shares.iter().flat_map(|&(pack, slots)| slots.iter().map(move |it| (pack, it)));
+            let sorted = BTreeMap::from_iter(singly.map(|(pack, slot)| (slot, pack)));
+            Vec::from_iter(sorted.into_iter().map(|(slot, pack)| (pack, Slots::from_iter([slot]))))
+        };
+        let join = |shares: &[_]| {
+            let pack = Pack::joining(shares, cx.layout, cx.block);
+            (Digest::of(&pack.bytes) == chunk.digest).then_some(pack)
+        };
+        fits.then(|| join(&shares).or_else(|| join(&in_slot_order())))?
     }
 }
