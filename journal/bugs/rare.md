@@ -12,8 +12,8 @@ None of these loses data or gives wrong bytes. [The known issues](../../docs/ref
 | After `recover`, `follow --count N --cursor LAST` [never gets past](archive/bug-batches-never-pass-an-evicted-run.md) more than N chunks that a later eviction brings back, or that a kept table lacks. It warns of repeats. Cursors that hash the IDs mended the other evicted runs, but have no room for a commit's number too. | Leave out `--count` until the follower has passed them. |
 | A run is evicted to its own archive, and that is lost. After a `recover`, [the run around it cannot be evicted](archive/bug-dead-inner-archive-wedges-its-outer-run.md) to an archive that has its chunks. That was mended only for a log that was never recovered. | Read it with `archived get`. Restore the lost archive from a backup. |
 | Fewer than three servers have [room for a series' pack](interfaces/bug-pack-waits-for-room-that-frames-have.md), though single frames would fit. Its frames, and those behind it in the block, end as `busy`. Halving the pack was written and dropped, since the lack of room shows only at the deadline. † | Free some space. |
-| Putting frames again [mends a pack](interfaces/bug-frame-does-not-mend-a-rotten-pack.md) whose three copies have rotted only if all its frames come in their first order. Otherwise they are `unavailable`. That order is written only in the pack, and sorting packs has not been tried. † | Put the frames into a new series. |
-| Putting the same bytes [does not mend a file whose manifest is lost](interfaces/bug-put-cannot-mend-what-came-through-s3.md), if it came through S3 with `If-None-Match`, or in parts of several sizes whose bytes repeat. `put` searches for the parts' bounds, and gives up after 16 passes. | Put it under a new ID. |
+| Putting frames again [mends a pack](interfaces/bug-frame-does-not-mend-a-rotten-pack.md) whose three copies have rotted only if they first came in the order of their numbers, or all come in their first order again. Otherwise they are `unavailable`. That order is written only in the pack. † | Put the frames into a new series. |
+| Putting the same bytes [does not mend a file whose manifest is lost](interfaces/bug-put-cannot-mend-what-came-through-s3.md), if it came through S3 in parts of several sizes whose bytes repeat, or through 0.3.0 with `If-None-Match`. `put` searches for the parts' bounds, and gives up after 16 passes. † | Put it under a new ID. |
 | Small chunks saturate the hard disks of three servers on busy cores. In one run of eight, all writes [stopped for 15 s](../decisions/hard-disks.md#small-chunks-a-third-time) beside idle disks. The cause is not traced. † | Give writers a rate bound. |
 
 ## Untrue errors and reports
