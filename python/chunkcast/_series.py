@@ -120,7 +120,10 @@ class Series:
         return self._open().get(self._module(module), _number(number))
 
     def read(self, numbers: Iterable[int], *, module: int = 0) -> list[bytes | None]:
-        """Reads many at once, which is much faster. None stands for `NotFound`."""
+        """Reads many at once, which is much faster. None stands for `NotFound`.
+
+        Any other error of one frame is raised, like `Unavailable` for one that was given up.
+        """
         return self._open().read(self._module(module), [_number(number) for number in numbers])
 
     def read_into(

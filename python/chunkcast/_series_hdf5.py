@@ -32,6 +32,13 @@ def export_series(
         raise NotFound(f"{series.run} has none of these frames whole")
     _check_gaps(series.run, gaps, missing, 'write them, or pass missing="mark"')
 
+    # A frame that `recover` has given up would fail the read of its whole batch.
+    gaps_by_module = [
+        [range(*gap) for gap in series._open().survey(module)[2]]
+        if gaps and series.modules > 1
+        else gaps
+        for module in range(series.modules)
+    ]
     modules = (series.modules,) if series.modules > 1 else ()
     corner, batch_size = (0,) * len(form.shape), batch_frames(series)
     with _new_file(path, overwrite) as file:
@@ -43,7 +50,8 @@ def export_series(
             batch = range(start, min(start + batch_size, numbers.stop))
             for module in range(series.modules):
                 place = (module, *corner) if modules else corner
-                for number, frame in zip(batch, series.read(batch, module=module), strict=True):
+                stored = [it for it in batch if not _is_in(gaps_by_module[module], it)]
+                for number, frame in zip(stored, series.read(stored, module=module), strict=True):
                     if frame is not None:
                         form.check(f"frame {number} of {series.run}", frame)
                         write((number - numbers.start, *place), frame)

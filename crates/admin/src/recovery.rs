@@ -15,6 +15,7 @@ mod election;
 mod log;
 mod loss;
 mod mounts;
+mod prefixes;
 mod reports;
 mod successor;
 
@@ -28,7 +29,7 @@ use bytes::Bytes;
 use chunkcast_wire::{
     ClusterMap, ClusterStatus, DEFAULT_RUN_DEPTH, DiskNumber, Quota, RecoveryRequest,
     RecoveryStage, RecoveryStep, Reply, Request, Retirable, Run, ServerId, Time, Trust,
-    VoterCertificateSigner,
+    VoterCertificateSigner, VoterState,
 };
 
 use self::asking::Asking;
@@ -106,6 +107,8 @@ pub struct Means {
 #[derive(Debug)]
 pub struct Recovered {
     pub status: ClusterStatus,
+    /// This command has founded it.
+    pub is_new: bool,
     /// The orders that were left out, because one server alone had them and their signatures are void.
     pub unverified: Vec<Retirable>,
     /// The servers' quotas whose signatures new keys have voided.
@@ -125,7 +128,7 @@ pub enum Failure {
     Absent { servers: Vec<ServerId>, disks: Vec<(ServerId, DiskNumber)>, why: String },
     #[error("{0}")]
     Unavailable(String),
-    #[error("the new log has no leader; run this again")]
+    #[error("the new log has no leader. Run this again, and if that ends likewise, with --force")]
     NoLeader,
     #[error(
         "{0} did not start the new log; its own log says why. Mend or stop it, and repeat this"
@@ -186,6 +189,8 @@ impl Command {
         let recovery = found.as_ref().and_then(|(_, status)| status.custody.recovery.clone());
         let declared = recovery.map_or(Vec::new(), |it| it.lost_disks);
         let live = found.filter(|(_, it)| !self.plan.force && !census.is_usurped && is_live(it));
+        let live = live.filter(|(_, status)| !self.gives_up_a_witness(status));
+        let is_new = live.is_none();
         let (mut log, lost, unverified) = match live {
             Some((mut log, status)) => {
                 let lost = self.carry_on(&mut census, &mut log, &status, &declared).await?;
@@ -199,7 +204,21 @@ impl Command {
         if status.custody.recovery.as_ref().is_some_and(|it| it.stage == RecoveryStage::Complete) {
             status = self.decide(&mut log, (&mut census, &lost), status).await?;
         }
-        Ok(Recovered { status, unverified, void_quotas: census.void_quotas })
+        Ok(Recovered { status, is_new, unverified, void_quotas: census.void_quotas })
+    }
+
+    /// Only the servers that a roll call awaits can tell whether the log is an old copy. To go on with it
+    /// without them would vouch for it, which is for `resume` to do.
+    fn gives_up_a_witness(&self, status: &ClusterStatus) -> bool {
+        let awaited = &status.custody.history.awaited;
+        let gives_up = self.plan.lost.iter().any(|it| awaited.contains(&it.server));
+        if gives_up {
+            self.asking.note(
+                "The log may be an old copy, so going on without the servers that it waits for takes \
+                 a new one. If no voter's folder was put back, `chunkcast resume` is enough.",
+            );
+        }
+        gives_up
     }
 
     /// A log that lives needs no election. It may need a smaller electorate, or the admin's signature.
@@ -274,15 +293,20 @@ impl Command {
             let elected = self.elect(census, &ballot, &lost, failed.len()).await?;
             let (founder, from_table) = elected.choose_founder(census, &failed);
             match self.found(census, elected, founder, from_table).await {
-                // One with a table may have the last record of some chunks, so the operator decides.
-                Err(Failure::FounderFailed(_)) if !from_table && failed.insert(founder) => {
-                    self.asking
-                        .note(format_args!("{founder} did not start the new log; trying another"));
-                    *census = Census::take(&self.asking, &self.means, &[]).await?;
-                    Ballot::of_census(&self.asking, &self.means, census).await?;
-                }
+                Err(Failure::FounderFailed(_) | Failure::NoLeader) => {}
                 founded => return founded.map(|(log, unverified)| (log, lost, unverified)),
             }
+            *census = Census::take(&self.asking, &self.means, &[]).await?;
+            let voter = census.servers.get(&founder).map(|it| it.voter);
+            // A sound table may have the last record of some chunks, so the operator decides.
+            if from_table && voter != Some(VoterState::Damaged) || !failed.insert(founder) {
+                return Err(Failure::FounderFailed(founder));
+            }
+            self.asking.note(match from_table {
+                true => format!("The table on {founder} is damaged; going on without it"),
+                false => format!("{founder} did not start the new log; trying another"),
+            });
+            Ballot::of_census(&self.asking, &self.means, census).await?;
         }
     }
 
@@ -297,8 +321,11 @@ impl Command {
         if adopt.is_empty() && reopen.is_empty() {
             return Ok(status);
         }
-        let closing = adopt.iter().map(|prefix| (prefix, true));
+        let (closing, mut orders) = (adopt.iter().map(|prefix| (prefix, true)), Vec::new());
         for (prefix, closes) in closing.chain(reopen.iter().map(|prefix| (prefix, false))) {
+            orders.push((prefixes::meant_by(log, prefix).await?, closes));
+        }
+        for (prefix, closes) in orders {
             let mut deciding = Deciding::new(prefix.clone(), closes);
             let (mut advanced_at, mut has_waited) = (self.asking.now(), false);
             while let Some(request) = deciding.request(&*self.means.signer) {

@@ -27,7 +27,7 @@ pub fn report(outcome: Result<()>) -> ExitCode {
     (code(&error) as u8).into()
 }
 
-fn code(error: &anyhow::Error) -> ErrorKind {
+pub fn code(error: &anyhow::Error) -> ErrorKind {
     if let Some(error) = error.downcast_ref::<Error>() {
         return error.kind();
     }

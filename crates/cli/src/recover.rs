@@ -85,10 +85,14 @@ impl Recover {
             keyed: BTreeSet::from_iter(keys::issued_servers(&file.keys).into_iter().flatten()),
             random: rand::random(),
         };
+        let is_an_order = yes || !(lost.is_empty() && adopt.is_empty() && reopen.is_empty());
         let plan = Plan { lost, force, adopt, reopen, run_depth, timeout };
         match run_tasks(drive(|| Recovery::new(plan.clone(), means()), &client, yes))? {
             // This client has never had the map of an older log.
-            Ok(recovered) => report::print(&connection.connect(timeout)?, &recovered, json),
+            Ok(recovered) => {
+                let mends = is_an_order || recovered.is_new;
+                report::print(&connection.connect(timeout)?, &recovered, mends, json)
+            }
             Err(failure) => {
                 if let (true, Failure::Absent { servers, disks, .. }) = (json, &failure) {
                     report::print_absent(servers, disks)?;

@@ -7,6 +7,9 @@ use chunkcast_files::{FileInfo, Files};
 use chunkcast_wire::MAX_CHUNK_BYTES;
 use futures_util::{StreamExt, TryStreamExt, stream};
 
+use crate::Series;
+use crate::format::Index;
+
 const MANIFESTS_AT_ONCE: usize = 32;
 
 pub(crate) struct StoredLink {
@@ -38,5 +41,29 @@ pub(crate) async fn get(files: &Files, id: ChunkId) -> Result<Bytes, Error> {
     match files.open(id.clone()).await? {
         reader if reader.size() > MAX_CHUNK_BYTES as u64 => files.client().get(id).await,
         reader => reader.all().await,
+    }
+}
+
+impl Series {
+    /// Whether these bytes end like a pack, of any series.
+    pub fn looks_like_a_pack(bytes: &[u8]) -> bool {
+        Index::is_within(bytes)
+    }
+
+    /// The module and the numbered frames of a pack that lies outside the cluster, and had this name.
+    pub fn frames_of_pack(
+        &self,
+        id: &ChunkId,
+        pack: &Bytes,
+    ) -> Result<(u16, Vec<(u64, Bytes)>), crate::Error> {
+        let foreign = || {
+            crate::Error::Conflict(format!("{} has another description than this pack", self.run()))
+        };
+        let (block, link) = self.layout.parse(id).ok_or_else(foreign)?;
+        let size = u32::try_from(pack.len()).map_err(|_| foreign())?;
+        let index =
+            Index::decode(&self.layout, (block, link), size, pack).map_err(|_| foreign())?;
+        let frame = |(slot, range)| (self.layout.number(block, slot), pack.slice(range));
+        Ok((block.module, index.frames().map(frame).collect()))
     }
 }

@@ -103,10 +103,7 @@ impl Series {
     /// In a block that has lost a pack, a missing frame is `unavailable`, like a chunk with no copy.
     pub async fn get(&self, module: u16, number: u64) -> Result<Bytes, Error> {
         let (block, slot) = self.layout.place(module, number)?;
-        let found = self.find(block, Slots::from_iter([slot]), None).await?;
-        if found.extents.is_empty() && found.has_lost_link {
-            return Err(ClusterError::Unavailable.into());
-        }
+        let found = self.find_or_deny(block, Slots::from_iter([slot])).await?;
         let frame = self.read_found(found).await?.pop();
         frame.map(|(_, bytes)| bytes).ok_or_else(|| {
             Error::NotFound(match self.description().modules {
@@ -116,8 +113,8 @@ impl Series {
         })
     }
 
-    /// Reads many, in the order asked for, with one request for neighbours. `None` is a frame that
-    /// is [missing](Self::missing): it was never stored, or `recover --adopt` has given it up.
+    /// Reads many, in the order asked for, with one request for neighbours. `None` is a frame for
+    /// which [`Self::get`] says `not-found`, and any other error of that call fails this one.
     pub async fn read(
         &self,
         module: u16,
@@ -144,7 +141,7 @@ impl Series {
             wanted.entry(block).or_default().insert(slot);
         }
         let reads = stream::iter(wanted).map(|(block, slots)| async move {
-            let mut found = self.find(block, slots, None).await?;
+            let mut found = self.find_or_deny(block, slots).await?;
             for Extent { record, frames } in &mut found.extents {
                 for ((_, at), part) in frames.iter_mut().zip(part.into_iter().cycle()) {
                     if Some(at.len()) != size {
@@ -161,6 +158,16 @@ impl Series {
             frames.binary_search_by_key(&slot, |it| it.0).ok().map(|at| frames[at].1.clone())
         };
         Ok(places.into_iter().map(frame).collect())
+    }
+
+    /// Like [`Self::find`], but fails unless the frames that it does not find were never stored.
+    async fn find_or_deny(&self, block: Block, wanted: Slots) -> Result<Found, Error> {
+        let found = self.find(block, wanted, None).await?;
+        let count: usize = found.extents.iter().map(|it| it.frames.len()).sum();
+        match found.has_lost_link && count < wanted.iter().count() {
+            true => Err(ClusterError::Unavailable.into()),
+            false => Ok(found),
+        }
     }
 
     /// Those of the wanted frames that exist, in order of slot.

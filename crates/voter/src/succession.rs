@@ -6,7 +6,7 @@ use std::ops::{Bound, ControlFlow};
 
 use bytes::Bytes;
 use chunkcast_consensus::{self as consensus, LogEnd, OpenError};
-use chunkcast_disk::{Disk, Table, is_damage, is_full};
+use chunkcast_disk::{Disk, Table, is_damage, is_full, is_shortage, is_unreadable};
 use chunkcast_placement::scan_table;
 use chunkcast_wire::{
     ChunkId, ClusterId, ClusterMap, Doubting, MAX_UNSETTLED_SCOPES, Scope, StoppedVoter, VoterTable,
@@ -15,6 +15,7 @@ use chunkcast_wire::{
 use crate::applier::{Applier, no_position_row, position_row};
 use crate::entries::commands_of;
 use crate::folder::{Slot, format};
+use crate::scrubber::mark_damaged;
 
 /// Unsettled names are told apart by so many folders at most.
 const MAX_SCOPE_DEPTH: u8 = 8;
@@ -22,8 +23,26 @@ const MAX_SCOPE_DEPTH: u8 = 8;
 /// Makes the folder that of a successor log's first voter, whose seat is the one in `seed`. If the
 /// folder has a table, the successor starts from that table's last checkpoint.
 ///
-/// The old seat goes first, so that after a crash the old log is never replayed on the new table.
+/// A table that turns out to be damaged is marked, so that no later promise offers it.
 pub fn succeed(
+    disk: &dyn Disk,
+    cluster: ClusterId,
+    seed: &ClusterMap,
+    doubting: &Doubting,
+) -> Result<(), OpenError> {
+    let founded = found_successor(disk, cluster, seed, doubting);
+    if matches!(&founded, Err(OpenError::Io(error)) if is_rot(error)) {
+        mark_damaged(disk);
+    }
+    founded
+}
+
+fn is_rot(error: &io::Error) -> bool {
+    is_damage(error) || is_unreadable(error)
+}
+
+/// The old seat goes first, so that after a crash the old log is never replayed on the new table.
+fn found_successor(
     disk: &dyn Disk,
     cluster: ClusterId,
     seed: &ClusterMap,
@@ -63,7 +82,7 @@ pub fn settle_table(disk: &dyn Disk) -> io::Result<StoppedVoter> {
         && !slot.is_damaged(disk)?
     {
         match replay_into_table(disk, slot) {
-            Err(error) if is_damage(&error) => {
+            Err(error) if is_rot(&error) => {
                 tracing::warn!(%error, "the voter's table is damaged")
             }
             result => return result,
@@ -72,13 +91,20 @@ pub fn settle_table(disk: &dyn Disk) -> io::Result<StoppedVoter> {
     // No successor starts from a damaged or missing table, but whatever can be read of it or its log is still a record.
     let LogEnd { committed, mut unsettled, .. } = LogEnd::read(disk, None)?;
     unsettled.extend(committed.into_iter().map(|it| it.command));
-    let table = slot.and_then(|it| it.open(disk).ok());
-    let roots = table.map_or(Vec::new(), |table| readable_roots(&*table));
+    let mut roots = Vec::new();
+    // With no marker, either table may be the one that was in use.
+    for slot in slot.map_or(vec![Slot::A, Slot::B], |it| vec![it]) {
+        match slot.open(disk) {
+            Ok(table) => roots.extend(roots_of(&*table)?),
+            Err(error) if is_shortage(&error) => return Err(error),
+            Err(error) => tracing::warn!(%error, "the voter's table cannot be opened"),
+        }
+    }
     Ok(StoppedVoter { table: None, unsettled: scopes_of(&unsettled, &roots) })
 }
 
-/// The first folders of the table's IDs, as far as its first damaged row.
-fn readable_roots(table: &dyn Table) -> Vec<Scope> {
+/// The first folders of the table's IDs. If a damaged row hides the next of them, that may be any.
+fn roots_of(table: &dyn Table) -> io::Result<Vec<Scope>> {
     let (mut roots, mut from) = (Vec::new(), Bound::Unbounded);
     loop {
         let mut first = None;
@@ -86,8 +112,13 @@ fn readable_roots(table: &dyn Table) -> Vec<Scope> {
             first = ChunkId::new(id).ok();
             ControlFlow::Break(())
         });
-        let Some(id) = first.filter(|_| read.is_ok() && roots.len() <= MAX_UNSETTLED_SCOPES) else {
-            return roots;
+        match read {
+            Err(error) if is_shortage(&error) => return Err(error),
+            Err(_) => return Ok(vec![Scope::under("").owned()]),
+            Ok(_) => {}
+        }
+        let Some(id) = first.filter(|_| roots.len() <= MAX_UNSETTLED_SCOPES) else {
+            return Ok(roots);
         };
         let root = Scope::root_of(id.as_str(), 1).owned();
         // A zero follows the slash among the bytes.

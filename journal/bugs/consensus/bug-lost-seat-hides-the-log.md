@@ -19,10 +19,12 @@ One voter's folder has the last record of a run, and all holders and other voter
 
 The process now reads any folder that has no seat. A log with no table still names its runs.
 
-## What stays
+## A table with no marker
 
-A table whose marker is lost is not read, since nothing says which of the two was in use. A run that only that table knows is as unknown as if the table were lost.
+It was not read at first, since nothing says which of the two was in use. A review showed that this denied a run whose record survived. Both are now read for their runs alone, which can only add doubt.
+
+A shortage of memory or descriptors also made a promise leave the folder out. The promise now waits until the folder is read, and `recover` does not go on without a voter that answers and is still reading. No test stages that shortage.
 
 ## Tests
 
-`a_lost_seat_and_a_rotten_first_header_do_not_hide_the_end_of_the_log` and `scripts/repro/recovery/lost-seat-and-rot-hide-a-voters-log` failed before. `a_log_whose_table_is_missing_still_names_its_runs` was written with its mend.
+`a_lost_seat_and_a_rotten_first_header_do_not_hide_the_end_of_the_log` and `scripts/repro/recovery/lost-seat-and-rot-hide-a-voters-log` failed before. `a_folder_that_has_lost_its_marker_still_names_the_runs_of_its_log_and_table` covers the rest.

@@ -7,8 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use chunkcast_wire::{
     DiskCatalogue, Fact, Founding, GivingUp, ListedDisk, Listing, Location, Member, NO_SERVER,
-    Promise, RecoveryReply, RecoveryRequest, Reply, Request, Roster, ServerId, ServerMap, Version,
-    VoterState,
+    Promise, RecoveryReply, RecoveryRequest, Refusal, Reply, Request, Roster, ServerId, ServerMap,
+    Version, VoterState,
 };
 
 use super::asking::{Asking, Silence, each};
@@ -286,12 +286,23 @@ impl Command {
         let request = RecoveryRequest::Promise { epoch, signed };
         let asks = census.servers.values().map(|it| self.asking.insist(it.location, &request));
         let (mut promises, mut refusing) = (BTreeMap::new(), Vec::new());
+        let voters = census.voters();
         for (&server, answer) in census.servers.keys().zip(each(asks).await) {
             match answer {
                 Ok(Reply::Recovery(RecoveryReply::Promised(it))) => {
                     _ = promises.insert(server, *it)
                 }
                 Err(Silence::Denied) => return Err(denied(server)),
+                // Its table may have the only record of a run.
+                Ok(Reply::Refused(Refusal::Busy))
+                    if voters.contains(&server)
+                        || census.servers[&server].voter != VoterState::Absent =>
+                {
+                    return Err(Failure::Unavailable(format!(
+                        "{server} has yet to read its voter's folder and save its promise; its log \
+                         says if it cannot. Repeat this, or mend or stop that server"
+                    )));
+                }
                 _ => refusing.push(server),
             }
         }
@@ -326,6 +337,14 @@ impl Elected {
                 && census.has_voted(id, table.log, &table.voter_certificates))
             .then_some((table.log, table.applied))
         };
+        // A server that was off during an upgrade may still have a release that lacks the active version.
+        let best = &self.ballot.best.catalogue;
+        let activation = best.entries.iter().rfind(|it| matches!(it.1.fact, Fact::Activated(_)));
+        let knows_the_version = |promise: &Promise| {
+            let mut saved = promise.catalogues.iter().filter_map(|it| it.position);
+            activation
+                .is_none_or(|(&at, _)| saved.any(|it| it.epoch == best.epoch && it.length > at))
+        };
         let rank = |&(&id, promise): &(&ServerId, &Promise)| {
             let first_disk = census.servers[&id].disks.iter().find(|disk| disk.number == 0);
             let has_room = promise.space.map(|it| !it.is_full());
@@ -336,6 +355,7 @@ impl Elected {
                 !failed.contains(&id)
                     && has_room != Some(false)
                     && matches!(promise.voter, VoterState::Absent | VoterState::Running),
+                knows_the_version(promise),
                 has_room,
                 first_disk.map(|disk| !disk.is_empty),
                 self.ballot.roster.get(id).is_none_or(|it| !it.draining),

@@ -1,5 +1,6 @@
 //! Talking to the voters of one log. They are asked by address, so no earlier log's voter is ever heard.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use chunkcast_wire::{
@@ -10,6 +11,7 @@ use chunkcast_wire::{
 use super::Failure;
 use super::asking::{Asking, Silence, each};
 use super::census::{Census, denied};
+use crate::words::list;
 
 /// How long the log may be without a leader, or leave a request unanswered, before the command gives up.
 const LEADER_WITHIN: Duration = Duration::from_secs(60);
@@ -74,9 +76,12 @@ impl Log {
                 return Err(Failure::FounderFailed(at.server));
             } else if asking.now() - told_at >= PROGRESS_EVERY {
                 told_at = asking.now();
-                check_not_replaced(asking, founding, at).await?;
+                if check_not_replaced(asking, founding, at).await? == Some(VoterState::Damaged) {
+                    return Err(Failure::FounderFailed(at.server));
+                }
                 asking.note(format_args!(
-                    "Waiting for {} to start the new log. If its disk is full, free some space",
+                    "Waiting for {} to start the new log. Its own log says what holds it up, such as a \
+                     full disk",
                     at.server
                 ));
             }
@@ -153,7 +158,7 @@ impl Log {
         accept: impl Fn(Reply) -> Option<T>,
     ) -> Result<T, Failure> {
         let asking = &self.asking;
-        let (began, mut checked_at) = (asking.now(), asking.now());
+        let (began, mut checked_at, mut told_at) = (asking.now(), asking.now(), asking.now());
         while asking.now() - began <= LEADER_WITHIN {
             let at = self.voters[0];
             match asking.ask_voter(at, request.clone(), asking.timeout).await.map(&accept) {
@@ -165,16 +170,26 @@ impl Log {
                 check_not_replaced(asking, self.founding, at).await?;
                 checked_at = asking.now();
             }
+            if asking.now() - told_at >= PROGRESS_EVERY {
+                let voters = list(BTreeSet::from_iter(self.voters.iter().map(|it| it.server)));
+                asking.note(format_args!("Waiting for a leader among {voters}; see their logs"));
+                told_at = asking.now();
+            }
             asking.pause().await;
         }
         Err(Failure::NoLeader)
     }
 }
 
-async fn check_not_replaced(asking: &Asking, log: Founding, at: Location) -> Result<(), Failure> {
+/// Returns how the server's voter is, if the server answers.
+async fn check_not_replaced(
+    asking: &Asking,
+    log: Founding,
+    at: Location,
+) -> Result<Option<VoterState>, Failure> {
     let server = super::census::describe(asking, at).await?;
-    match server.and_then(|it| it.map.founding).is_some_and(|it| it.succeeds(log)) {
-        false => Ok(()),
+    match server.as_ref().and_then(|it| it.map.founding).is_some_and(|it| it.succeeds(log)) {
+        false => Ok(server.map(|it| it.voter)),
         true => Err(Failure::Unavailable(
             "another `recover` has replaced this log; run this again to carry on with that".into(),
         )),

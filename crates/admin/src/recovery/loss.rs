@@ -46,6 +46,9 @@ impl Losses {
             let is_replaced = |it: &DescribedDisk| {
                 it.is_empty || gone.contains(&it.number) || declared.contains(&(server, it.number))
             };
+            // A log that lives has given these up already, and has admitted the disks in their places.
+            let barred = listing.into_iter().flat_map(|it| &it.barred);
+            let barred = Vec::from_iter(barred.map(|it| it.number));
             let is_disputed = |disk| {
                 census.servers.keys().any(|&it| census.disputed_disks(it, server).contains(&disk))
             };
@@ -56,6 +59,7 @@ impl Losses {
                     all.extend(gone.iter().map(|&number| (server, number)));
                     losses.disks.extend(all);
                 }
+                (Some(disks), None) if disks.iter().all(|it| barred.contains(&it.number)) => {}
                 (Some(_), None) => {
                     return Err(Failure::BadInput(format!(
                         "{loss} answers, so it is not lost; name one failed disk like {loss}/disk:1"
@@ -65,7 +69,9 @@ impl Losses {
                     if disks.iter().any(|it| it.number == disk && !is_replaced(it))
                         && !is_disputed(disk) =>
                 {
-                    return Err(Failure::BadInput(format!("{loss} works, so it is not lost")));
+                    if !barred.contains(&disk) {
+                        return Err(Failure::BadInput(format!("{loss} works, so it is not lost")));
+                    }
                 }
                 (_, Some(disk)) => losses.disks.push((server, disk)),
             }

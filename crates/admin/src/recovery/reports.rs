@@ -43,8 +43,16 @@ pub async fn await_all(
             None => {
                 let mut awaited = awaited_but_not_up(&status, census, lost);
                 let refused = with_barred_disks(asking, &status, &awaited).await;
-                awaited.retain(|it| !refused.contains(it));
+                let foreign = &status.custody.foreign;
+                awaited.retain(|it| !refused.contains(it) && !foreign.contains(it));
                 if awaited.is_empty() {
+                    if !foreign.is_empty() {
+                        asking.note(format_args!(
+                            "This log refuses {}, for they follow another. If another `recover` \
+                             has founded that, repeat this with --force.",
+                            list(foreign)
+                        ));
+                    }
                     return Ok(status);
                 } else if asking.now() - busy_at >= STOPPED_SERVERS_WITHIN {
                     // A server is not up while it searches its disks, which may take minutes.
@@ -53,7 +61,11 @@ pub async fn await_all(
                     }
                     busy_at = asking.now();
                 }
-                format!("Waiting for {}", list(awaited))
+                format!(
+                    "Waiting for {} to join the new log. One that runs may be searching its disks, \
+                     and its own log says so",
+                    list(awaited)
+                )
             }
         };
         if asking.now() - told_at >= PROGRESS_EVERY {
@@ -162,8 +174,9 @@ fn name_stopped_servers_in_dispute(
     for server in stopped.filter(|it| !lost.servers.contains(it)) {
         if reporting(status).iter().any(|&it| census.recalls_silent(it, server, log.founding)) {
             asking.note(format_args!(
-                "{server} has stopped, and others recall a mount that it may lack. If so, their \
-                 reports wait until it starts with its disks mounted, or is named in --lost."
+                "{server} is not in touch with the log, and others recall a mount that it may lack. \
+                 If so, their reports wait until it joins with its disks mounted and a valid key, or \
+                 is named in --lost."
             ));
         }
     }
@@ -172,7 +185,8 @@ fn name_stopped_servers_in_dispute(
 pub fn roll_call(status: &ClusterStatus) -> String {
     let awaited = list(&status.custody.history.awaited);
     format!(
-        "the log waits to hear from {awaited}; start them, name them in --lost, or run `chunkcast resume`"
+        "the log waits to hear from {awaited}; start them, or name them in --lost, which founds a new \
+         log. If no voter's folder was put back, run `chunkcast resume` instead"
     )
 }
 

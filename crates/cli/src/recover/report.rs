@@ -24,7 +24,8 @@ struct Lacking {
 }
 
 impl Lacking {
-    fn find(client: &Client, status: &ClusterStatus) -> Result<Lacking> {
+    /// It writes nothing unless it `mends`.
+    fn find(client: &Client, status: &ClusterStatus, mends: bool) -> Result<Lacking> {
         let (mut lacking, mut after) = (Lacking::default(), None);
         while let page = block_on(client.doubts("", after))?
             && !page.is_empty()
@@ -38,13 +39,15 @@ impl Lacking {
             }
         }
         let (without_a_copy, gaps) = search_records(client, status)?;
+        let put_empty = |id: &ChunkId| {
+            block_on(client.put(id.clone(), Vec::new())).map(drop).map_err(|it| it.error)
+        };
         // A disk that went back unnoticed leaves no doubt, so no decision would fill such a gap.
         for gap in gaps.into_iter().filter(|_| status.custody.recovery.is_some()) {
             if matches!(block_on(client.locate(gap.clone())), Err(Error::NotFound)) {
-                match block_on(client.put(gap.clone(), Vec::new())).map_err(|it| it.error) {
-                    // An earlier release's writer has left the gap before the run was sealed.
-                    Err(Error::Sealed) => {}
-                    _ => lacking.lost.push(gap),
+                // A sealed run has had the gap since an earlier release's writer left it.
+                if !mends || put_empty(&gap) != Err(Error::Sealed) {
+                    lacking.lost.push(gap);
                 }
             }
         }
@@ -53,7 +56,7 @@ impl Lacking {
             let is_empty = chunk.digest == Digest::of(&[]);
             if chunk.digest == WITHHELD_DIGEST {
                 lacking.withheld.push(chunk.id);
-            } else if !is_empty || block_on(client.put(chunk.id.clone(), Vec::new())).is_err() {
+            } else if !(is_empty && mends && put_empty(&chunk.id).is_ok()) {
                 lacking.lost.push(chunk.id);
             }
         }
@@ -93,7 +96,8 @@ impl Lacking {
     }
 }
 
-/// The records that have no copy, and the gaps in the chains of series.
+/// The records that have no copy, and the gaps before packs that only the servers knew. A log that has
+/// committed a pack has lost no link before it: that one is still being copied in.
 fn search_records(client: &Client, status: &ClusterStatus) -> Result<(Vec<Record>, Vec<ChunkId>)> {
     let members =
         status.servers.iter().map(|it| (it.member.location.server, it.member.incarnations));
@@ -103,7 +107,13 @@ fn search_records(client: &Client, status: &ClusterStatus) -> Result<(Vec<Record
     let (mut found, mut gaps, mut after) = (Vec::new(), Vec::new(), None);
     loop {
         let page = block_on(client.list_known("", after.clone()))?;
-        gaps.extend(chunkcast_admin::gaps_among(&page.records, after.as_ref()));
+        let ids_before = [after.as_ref()].into_iter();
+        let ids_before = ids_before.chain(page.records.iter().map(|it| Some(&it.chunk.id)));
+        for (pack, before) in page.records.chunks(1).zip(ids_before) {
+            if pack[0].committed_at.is_none() {
+                gaps.extend(chunkcast_admin::gaps_among(pack, before));
+            }
+        }
         after = page.records.last().map(|record| record.chunk.id.clone());
         found.extend(
             page.records.into_iter().filter(|it| !it.placement.holders.iter().any(has_copy)),
@@ -142,13 +152,14 @@ pub fn print_absent(servers: &[ServerId], disks: &[(ServerId, DiskNumber)]) -> R
     )
 }
 
-pub fn print(client: &Client, recovered: &Recovered, json: bool) -> Result<()> {
-    let Recovered { status, unverified, void_quotas } = recovered;
+/// With `mends`, it first writes the empty chunks that stand for lost packs.
+pub fn print(client: &Client, recovered: &Recovered, mends: bool, json: bool) -> Result<()> {
+    let Recovered { status, unverified, void_quotas, .. } = recovered;
     let custody = &status.custody;
     let unheard = custody.recovery.as_ref().map_or(&custody.unheard, |it| &it.unheard);
     let complete = unfinished_recovery(custody).is_none() && custody.unheard.is_empty();
     let can_list = complete && custody.foreign.is_empty();
-    let lacking = if can_list { Lacking::find(client, status)? } else { Lacking::default() };
+    let lacking = if can_list { Lacking::find(client, status, mends)? } else { Lacking::default() };
     let lost_quotas = lost_quotas(client, void_quotas)?;
     if json {
         let (steps, retirements): (Vec<_>, Vec<_>) =

@@ -59,8 +59,14 @@ fn open_reader(lab: &Lab) -> Series {
     series
 }
 
+/// `None` is a frame that was given up. No read may deny it.
 fn read_all(series: &Series) -> Vec<Option<Bytes>> {
-    block_on(series.read(0, 0..FRAMES)).unwrap()
+    let gaps = block_on(series.missing(0)).unwrap();
+    let read = |number| match block_on(series.read(0, [number])) {
+        Err(error) if error.is_transient() && gaps.iter().any(|it| it.contains(&number)) => None,
+        read => Some(read.unwrap().remove(0).unwrap()),
+    };
+    (0..FRAMES).map(read).collect()
 }
 
 fn assert_whole(series: &Series) {

@@ -10,7 +10,7 @@ use chunkcast_client::ClusterFile;
 use chunkcast_disk::RealDisk;
 use chunkcast_store::{Job, SEGMENT_PREFIX, Store, StoreConfig, audit};
 use chunkcast_wire::{Chunk, Digest, ServerId};
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::lab::{Lab, Room, finish, frame, run};
 
@@ -71,6 +71,7 @@ fn a_stopped_servers_chunks_reach_another_cluster_and_its_folder_is_unchanged() 
     );
     let out = lab.dir().join("out");
     assert_eq!(fs::read(out.join("committed/run/1")).unwrap(), b"one");
+    assert!(fs::read(out.join("committed/run/large")).unwrap() == large);
     assert_eq!(fs::read(out.join("unmarked/run/1")).unwrap(), b"a rival");
     assert!(!out.join("x").exists() && !out.join("committed/run/rotten").exists());
 
@@ -101,8 +102,13 @@ fn the_folders_of_every_release_are_read() {
             let before = contents(&data);
             run(dir, &format!("salvage server-{n}/data -o out-{n}")).ok();
             assert_eq!(contents(&data), before, "{name}");
+            let out = dir.join(format!("out-{n}"));
+            let list = fs::read_to_string(out.join("chunks.jsonl")).unwrap();
+            let listed = Vec::from_iter(list.lines().map(|it| it.parse::<Value>().unwrap()));
             for copy in audit(&RealDisk::open(data.join("chunks")).unwrap()).unwrap().copies {
-                let saved = fs::read(dir.join(format!("out-{n}/committed/{}", copy.chunk.id)));
+                let listed = listed.iter().find(|it| it["id"] == copy.chunk.id.as_str());
+                let file = listed.filter(|it| it["committed"] == true).map(|it| &it["file"]);
+                let saved = fs::read(out.join(file.and_then(Value::as_str).unwrap_or_default()));
                 // The run `late` is retired, and a server was stopped while it freed that.
                 if saved.is_err() && copy.chunk.id.as_str().starts_with("late/") {
                     continue;

@@ -460,7 +460,15 @@ impl StateMachine {
         if next == self.catalogue.length() {
             self.catalogue.settle(page.firm.min(next));
         }
-        for (number, entry) in page.entries.into_iter().filter(|it| it.0 >= next) {
+        for (number, entry) in page.entries {
+            // A table that went back unnoticed has other entries under the same numbers.
+            let lacks_order = match entry.fact.order() {
+                Some(order) if self.runs_version_2() => !records.has_reached(order)?,
+                _ => false,
+            };
+            if number < next && !lacks_order {
+                continue;
+            }
             self.inherit_entry(entry, records, notices)?;
             if number < page.firm {
                 self.catalogue.settle(self.catalogue.length());

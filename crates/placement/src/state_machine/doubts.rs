@@ -92,6 +92,13 @@ fn root_around(ids: Scope<&str>, depth: u8) -> Scope<&str> {
     if root.prefix == ids.prefix && ids.contains(root) { ids } else { root }
 }
 
+/// The folder that this ID describes. Zarr reads an absent chunk as the fill value, so no depth may cut it up.
+fn zarr_folder_of(id: Scope<&str>) -> Option<Scope<&str>> {
+    let (folder, name) = id.prefix.split_at(id.prefix.rfind('/').filter(|&it| it > 0)? + 1);
+    (id.reach == Reach::One && ["zarr.json", ".zarray", ".zgroup"].contains(&name))
+        .then(|| Scope::under(folder))
+}
+
 /// Whether a sealed run around the name has all the chunks that it had when it was sealed, or a run
 /// around it is freed.
 fn lies_in_whole_run(name: &str, records: &impl Records) -> io::Result<bool> {
@@ -151,7 +158,7 @@ impl Doubts {
     }
 
     fn note_old(&mut self, ids: Scope<&str>, log: u16, records: &impl Records) -> io::Result<()> {
-        let root = root_around(ids, self.0.run_depth);
+        let root = root_around(zarr_folder_of(ids).unwrap_or(ids), self.0.run_depth);
         if self.0.roots.get(root).is_none() && !self.is_settled(root, log, records)? {
             self.add_root(root);
         }

@@ -166,7 +166,11 @@ impl ServerCore {
                 });
             }
         }
-        if self.is_bound_to(successor) { Reply::Done } else { Reply::Refused(Refusal::Busy) }
+        self.save_map_if_changed();
+        match self.is_bound_to(successor) && self.map_saver.has_saved(successor) {
+            true => Reply::Done,
+            false => Reply::Refused(Refusal::Busy),
+        }
     }
 
     /// From another server. Only a successor's map is news that cannot wait to be asked for.

@@ -30,15 +30,27 @@ pub fn encode_map(map: &ClusterMap, sites: &[ServerSites]) -> Vec<u8> {
 pub struct MapSaver {
     /// `None` if the sites that are saved with it have changed, or a failed save is due again.
     saved_version: Option<(Option<Founding>, u64)>,
-    is_saving: bool,
+    /// The log of the map that is being saved, if that is more than a promise.
+    saving: Option<Option<Founding>>,
+    /// The same, of the last save that has ended.
+    ended: Option<Founding>,
     retry_at: Option<Time>,
+}
+
+fn log_of(map: &ClusterMap) -> Option<Founding> {
+    map.founding.filter(|_| map.version > 0)
 }
 
 impl MapSaver {
     /// `map` needs no saving.
     pub fn new(map: &ClusterMap) -> MapSaver {
         let saved_version = Some((map.founding, map.version));
-        MapSaver { saved_version, is_saving: false, retry_at: None }
+        MapSaver { saved_version, saving: None, ended: log_of(map), retry_at: None }
+    }
+
+    /// Whether a map of this log is saved, unless no disk had room for it.
+    pub fn has_saved(&self, log: Founding) -> bool {
+        self.ended == Some(log)
     }
 
     pub fn on_sites_changed(&mut self) {
@@ -59,15 +71,15 @@ impl MapSaver {
 impl ServerCore {
     pub(super) fn on_map_saved(&mut self, now: Time, ok: bool) {
         self.map_saver.retry_at = (!ok).then_some(now + RETRY_AFTER);
-        self.map_saver.is_saving = false;
+        self.map_saver.ended = self.map_saver.saving.take().flatten();
     }
 
     pub(super) fn save_map_if_changed(&mut self) {
         let map = self.attachment.map();
         let saved_version = Some((map.founding, map.version));
-        if saved_version != self.map_saver.saved_version && !self.map_saver.is_saving {
+        if saved_version != self.map_saver.saved_version && self.map_saver.saving.is_none() {
             (self.map_saver.saved_version, self.map_saver.retry_at) = (saved_version, None);
-            self.map_saver.is_saving = true;
+            self.map_saver.saving = Some(log_of(map));
             let bytes = encode_map(map, &self.reporting.sites());
             self.jobs.submit(Job::SaveMap(bytes.into()), Purpose::Map);
         }

@@ -300,6 +300,7 @@ fn start(
         seat: None,
         lowest_seat: bound_to.map_or(SeatId(0), Founding::lowest_seat),
         is_unread: false,
+        owes_a_stop: false,
         unfounded: None,
         voter: None,
         state: state.clone(),
@@ -587,6 +588,10 @@ fn keep_seat(host: &mut SeatHost, inbox: &mpsc::Receiver<Event>) {
                 retry_at = Instant::now() + RETRY_VOTER_EVERY;
             }
             Some(_) => {}
+            None if host.owes_a_stop => {
+                host.stop_below(host.lowest_seat);
+                retry_at = Instant::now() + RETRY_VOTER_EVERY;
+            }
             None => {
                 let resumed = host.resume();
                 host.report(resumed);

@@ -49,6 +49,8 @@ pub struct SeatHost {
     pub lowest_seat: SeatId,
     /// A shortage has kept the folder from being read, so it may hold any seat.
     pub is_unread: bool,
+    /// A shortage has kept [`Self::stop_below`] from reading the folder, and a promise waits for that.
+    pub owes_a_stop: bool,
     /// The first map and the doubts of a successor that could not be founded yet, as on a full disk.
     pub unfounded: Option<(ClusterMap, Doubting)>,
     pub voter: Option<Voter>,
@@ -154,8 +156,8 @@ _ => VoterState::Failed,
 
     /// Whether there is a seat whose voter has failed or could not start.
     pub fn is_stalled(&self) -> bool {
-        (self.seat >= Some(self.lowest_seat) || self.is_unread || self.unfounded.is_some())
-            && self.voter.is_none()
+        let is_unstarted = self.seat >= Some(self.lowest_seat) || self.unfounded.is_some();
+        (is_unstarted || self.is_unread || self.owes_a_stop) && self.voter.is_none()
     }
 
     /// Whether the folder holds a lower seat, or one that is too damaged to tell.
@@ -183,16 +185,20 @@ _ => VoterState::Failed,
         self.lowest_seat = self.lowest_seat.max(seat);
         let mut left = StoppedVoter::default();
         // A folder that has lost its seat may still have the only record of a run.
-        let lacks_seat = self.seat.is_none() && exists(&self.folder).unwrap_or(false);
-        if self.may_hold_seat_below(seat) || self.is_unread || lacks_seat {
+        let lacks_seat = self.seat.is_none() && exists(&self.folder).unwrap_or(true);
+        let is_repeat = std::mem::take(&mut self.owes_a_stop);
+        if self.may_hold_seat_below(seat) || self.is_unread || lacks_seat || is_repeat {
             self.halt();
             self.unfounded = None;
             let read = self.open().and_then(|disk| {
                 chunkcast_voter::settle_table(&*disk).map_err(|error| OpenError::from(error).into())
             });
+            self.owes_a_stop = read.as_ref().is_err_and(|it| it.is_shortage());
             self.report(read.map(|found| left = found));
         }
-        self.state.lock().stopped = Some((seat, left));
+        if !self.owes_a_stop {
+            self.state.lock().stopped = Some((seat, left));
+        }
     }
 
     /// Becomes the first voter of a successor log.
@@ -215,7 +221,7 @@ _ => VoterState::Failed,
 
     pub fn leave(&mut self) -> Result<(), ServerError> {
         self.halt();
-        (self.seat, self.unfounded) = (None, None);
+        (self.seat, self.unfounded, self.owes_a_stop) = (None, None, false);
         self.space.set(0, 0);
         self.note.erase();
         if !exists(&self.folder)? {

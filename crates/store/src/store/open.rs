@@ -135,7 +135,7 @@ impl Store {
             }
         };
         // The segments alone say where the other copies are.
-        let is_whole = store.reindex_in_memory().map_err(to_io)?;
+        let is_whole = store.reindex_in_memory(&BTreeMap::new()).map_err(to_io)?;
         Ok((store, is_whole))
     }
 

@@ -28,6 +28,9 @@ impl StoppedStore {
         let Some(label) = Label::load(&*disk)? else { return Ok(None) };
         let config = StoreConfig::new(label.cluster, label.server);
         let (store, is_whole) = Store::load_read_only(disk, config)?;
+        // A journal that has lost its end looks whole, and here no log can tell otherwise.
+        let trusted = store.index.occupancies();
+        let is_whole = is_whole && store.reindex_in_memory(&trusted).map_err(io::Error::other)?;
         drop(store.failure.set(Failure::Failed("it is only being read".into())));
         let page = Vec::new().into_iter();
         Ok(Some(StoppedStore { store, page, last: None, is_partial: !is_whole }))

@@ -3,13 +3,14 @@
 //! The new index has no identity and no notes. So the disk registers as a new incarnation, on which
 //! the log counts nothing until the server has verified and claimed it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
 use chunkcast_disk::{Access, Disk};
 
 use super::batch::Batch;
 use super::{Change, Store};
+use crate::index::Occupancy;
 use crate::log_binding::SavedLogBinding;
 use crate::segments::{Pin, Scanned, file_name};
 use crate::{BLOCK, Failure, index, journal};
@@ -45,7 +46,7 @@ impl Store {
                 .open(&file_name(file), Access::Direct)
                 .and_then(|it| it.sync())
                 .map_err(fail)?;
-            self.reindex_file(file, size, |changes| {
+            self.reindex_file(file, size, None, |changes| {
                 self.commit_all(changes)?;
                 match self.checkpoint_if_due() {
                     Ok(_) | Err(Failure::Full) => Ok(()),
@@ -56,18 +57,22 @@ impl Store {
         self.disk.remove(MARKER_FILE).and_then(|()| self.disk.sync_names()).map_err(fail)
     }
 
-    /// The same with no write at all, for a store that will only serve reads. Returns whether
-    /// there was room for all.
-    pub(super) fn reindex_in_memory(&self) -> Result<bool, Failure> {
+    /// The same with no write at all, for a store that will only serve reads. It searches each of the
+    /// `trusted` segments only past its known end. Returns whether there was room for all.
+    pub(super) fn reindex_in_memory(
+        &self,
+        trusted: &BTreeMap<u32, Occupancy>,
+    ) -> Result<bool, Failure> {
         for (file, (size, _)) in self.segments.survey() {
             if self.index.backlog() >= MAX_COPIES_IN_MEMORY {
                 tracing::error!("the disk's other copies are served once it can save its index");
                 return Ok(false);
             }
-            self.reindex_file(file, size, |changes| {
-                let mut batch = Batch::new(self, 0, changes.len());
+            self.reindex_file(file, size, trusted.get(&file), |changes| {
+                let page = self.index.head().next_page;
+                let mut batch = Batch::new(self, page, changes.len());
                 changes.iter().try_for_each(|change| batch.add(change))?;
-                self.index.apply(batch.finish(), 0);
+                self.index.apply(batch.finish(), page);
                 Ok(())
             })?;
         }
@@ -78,10 +83,11 @@ impl Store {
         &self,
         file: u32,
         size: u64,
+        trusted: Option<&Occupancy>,
         take: impl Fn(Vec<Change>) -> Result<(), Failure>,
     ) -> Result<(), Failure> {
         let fail = |error| self.fail(error);
-        let first = self.first_unknown_record(file, size, None, true).map_err(fail)?;
+        let first = self.first_unknown_record(file, size, trusted, true).map_err(fail)?;
         let Some(first) = first else { return Ok(()) };
         let mut at = first.start;
         while at < size {

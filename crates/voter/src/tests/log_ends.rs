@@ -183,7 +183,7 @@ fn a_damaged_table_and_its_log_each_still_name_their_runs() {
 }
 
 #[test]
-fn a_log_whose_table_is_missing_still_names_its_runs() {
+fn a_folder_that_has_lost_its_marker_still_names_the_runs_of_its_log_and_table() {
     let survivor = Survivor::new();
     let disk = survivor.disk.shared();
     for name in disk.list().unwrap().iter().filter(|it| it.starts_with("use-placements-")) {
@@ -192,4 +192,8 @@ fn a_log_whose_table_is_missing_still_names_its_runs() {
     let StoppedVoter { table, unsettled } = settle_table(&*disk).unwrap();
     let names = |id| unsettled.iter().any(|it| it.borrowed().contains(Scope::one(id)));
     assert!(table.is_none() && LATE_IDS.into_iter().all(names) && !names("new/0"));
+    for name in disk.list().unwrap().iter().filter(|it| it.starts_with("log-")) {
+        disk.remove(name).unwrap();
+    }
+    assert_eq!(settle_table(&*disk).unwrap().unsettled, [Scope::under("run/").owned()]);
 }

@@ -5,6 +5,7 @@ use chunkcast_wire::*;
 use crate::state_machine::opening::Edition;
 use crate::{CatalogueCommand, Command, MemoryRecords, Notice, Records, StateMachine};
 
+mod kept_tables;
 mod late_copies;
 mod members;
 
