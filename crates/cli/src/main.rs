@@ -37,7 +37,7 @@ mod upgrade;
 use std::io::IsTerminal;
 use std::process::ExitCode;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use chunkcast_console::{connection, log, output};
 use clap::{Parser, Subcommand};
 use rustix::process::{Resource, Rlimit};
@@ -166,6 +166,19 @@ enum Command {
     Lab(chunkcast_lab::Command),
 }
 
+impl Command {
+    /// Such a command must not wait for its log. Nor must the receiver, which starts that thread itself.
+    fn serves_others(&self) -> bool {
+        match self {
+            #[cfg(feature = "mount")]
+            Command::Mount(_) => true,
+            #[cfg(feature = "s3")]
+            Command::S3(_) => true,
+            command => matches!(command, Command::Tier(_)),
+        }
+    }
+}
+
 fn main() -> ExitCode {
     chunkcast_sys::allow_advised_huge_pages();
     let arguments = Arguments::parse();
@@ -186,7 +199,9 @@ fn main() -> ExitCode {
     if is_node {
         heap::trim_in_background();
     }
-    let outcome = run(arguments);
+    let is_service = is_node || arguments.command.serves_others();
+    let logging = if is_service { log::write_in_background() } else { Ok(()) };
+    let outcome = logging.context("cannot start a thread").and_then(|()| run(arguments));
     // First, so that the last words find room.
     log::drain();
     let code = exit::report(outcome);
