@@ -11,27 +11,21 @@ const LISTINGS: usize = 16;
 
 /// Calls `open`, and again for as long as it is only an ended process that locks the folder.
 pub fn outwait_ended_holder<T>(folder: &Path, open: impl Fn() -> io::Result<T>) -> io::Result<T> {
-    let is_busy = |result: &io::Result<T>| {
-        result.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::ResourceBusy)
-    };
-    let mut result = open();
-    if !is_busy(&result) {
-        return result;
-    }
-    let Some(pid) = (0..LISTINGS).find_map(|_| holder(folder)).filter(|pid| has_ended(pid)) else {
-        return open();
-    };
-    tracing::error!(
-        "waiting for the disk of {}, on which an ended process hangs",
-        folder.display()
-    );
-    let mut is_stuck = true;
-    while is_stuck && is_busy(&result) {
+    let mut has_told = false;
+    loop {
+        match open() {
+            Err(error) if error.kind() == io::ErrorKind::ResourceBusy => {}
+            result => return result,
+        }
+        if !(0..LISTINGS).find_map(|_| holder(folder)).is_some_and(|pid| has_ended(&pid)) {
+            return open();
+        }
+        if !std::mem::replace(&mut has_told, true) {
+            let folder = folder.display();
+            tracing::error!("waiting for the disk of {folder}, on which an ended process hangs");
+        }
         std::thread::sleep(LOOK_EVERY);
-        is_stuck = has_ended(&pid);
-        result = open();
     }
-    result
 }
 
 /// The ID of the process that has locked the folder. See proc_locks(5).
@@ -50,4 +44,34 @@ fn holder(folder: &Path) -> Option<String> {
 fn has_ended(pid: &str) -> bool {
     let stat = fs::read_to_string(format!("/proc/{pid}/stat")).unwrap_or_default();
     stat.rsplit_once(") ").is_some_and(|(_, rest)| rest.starts_with('Z'))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+    use std::process::Command;
+
+    use super::*;
+
+    #[test]
+    fn the_wait_ends_when_a_live_process_takes_the_lock_from_one_that_is_never_reaped() {
+        let folder = tempfile::tempdir_in("/dev/shm").unwrap();
+        let handle = fs::File::open(&folder).unwrap();
+        let mut ended =
+            Command::new("flock").arg("0").stdin(handle.try_clone().unwrap()).spawn().unwrap();
+        while !has_ended(&ended.id().to_string()) {
+            std::thread::sleep(Duration::from_millis(1));
+        }
+        let tries = Cell::new(0);
+        let result = outwait_ended_holder::<()>(folder.path(), || {
+            tries.set(tries.get() + 1);
+            assert!(tries.get() < 8, "it waits for a live process");
+            if tries.get() == 3 {
+                handle.unlock().and_then(|()| handle.lock()).unwrap();
+            }
+            Err(io::ErrorKind::ResourceBusy.into())
+        });
+        assert!(result.is_err());
+        ended.wait().unwrap();
+    }
 }

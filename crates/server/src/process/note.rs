@@ -5,6 +5,7 @@ use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+use std::time::UNIX_EPOCH;
 
 use chunkcast_voter::{BLANK_NOTE, BootNote, NOTED_COUNTS_BYTES, NoteBytes, SEAT_FILE};
 use chunkcast_wire::{ClusterId, ServerId};
@@ -15,12 +16,14 @@ use super::private_file::read_private;
 
 const PREFIX: &str = "chunkcast-voter-";
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
+/// An empty file beside the seat, which is made anew with each note.
+const TOKEN_FILE: &str = "noted";
 /// The voter's counts end with the file's first page, so writing them needs no more memory.
 const COUNTS_AT: usize = 4096 - NOTED_COUNTS_BYTES;
 
 /// The note's bytes, then a line that says what they hold for: this boot of the kernel, and this very
 /// `seat` file as it now is. Then that file's path, a zero, the [identities](identity) of the folders
-/// above it on its file system, and after some zeros the voter's counts.
+/// above it on its file system, a zero, the [`lasting_subject`], and after some zeros the voter's counts.
 ///
 /// The file is locked while its voter runs.
 #[derive(Debug)]
@@ -49,6 +52,7 @@ impl NotePlace {
     pub fn open(&self, voter_folder: &Path) -> io::Result<NoteFile> {
         let seat = voter_folder.canonicalize()?.join(SEAT_FILE);
         let wanted = unless_short(subject(&seat, self.generation))?.filter(|it| fits(it));
+        let wanted_lasting = unless_short(lasting_subject(&seat, self.generation))?;
         // Another server's disk may hang.
         let may_look_at = needs_no_other_disk_than(&seat);
         let mut found = None;
@@ -56,7 +60,9 @@ impl NotePlace {
             let is_free = || !matches!(file.try_lock(), Err(TryLockError::WouldBlock));
             let subject = bytes.get(BLANK_NOTE.len()..).unwrap_or_default();
             let mut parts = subject.split(|byte| *byte == 0);
-            let [subject, folders] = [(); 2].map(|()| parts.next().unwrap_or_default());
+            let [subject, folders, lasting] = [(); 3].map(|()| parts.next().unwrap_or_default());
+            let holds =
+                Some(subject) == wanted.as_deref() || Some(lasting) == wanted_lasting.as_deref();
             let is_gone = |seat: &Path| may_look_at(seat) && is_deleted(seat, folders);
             if !self.owns(&path) {
                 // No note outlasts its folder for long, although nothing runs when that is deleted.
@@ -64,7 +70,7 @@ impl NotePlace {
                 if seat_named_in(subject).is_some_and(is_gone) && is_free() {
                     drop(fs::remove_file(path));
                 }
-            } else if found.is_none() && Some(subject) == wanted.as_deref() && is_free() {
+            } else if found.is_none() && holds && is_free() {
                 found = Some(NoteFile(file));
             } else {
                 drop(fs::remove_file(path));
@@ -81,7 +87,9 @@ impl NotePlace {
         rustix::fs::utimensat(CWD, seat, &times, AtFlags::empty())?;
         let subject = Some(subject(seat, self.generation)?).filter(|it| fits(it));
         let subject = subject.ok_or(io::ErrorKind::InvalidFilename)?;
-        let mut bytes = [&BLANK_NOTE[..], &subject, &[0], folders_above(seat)?.as_bytes()].concat();
+        let lasting = renew_token(seat).and_then(|()| lasting_subject(seat, self.generation));
+        let parts = [subject, folders_above(seat)?.into(), lasting.unwrap_or_default()];
+        let mut bytes = [&BLANK_NOTE[..], &parts.join(&0)].concat();
         bytes.truncate(COUNTS_AT);
         let path = self.folder.join(format!("{}{:016x}", self.prefix, rand::random::<u64>()));
         let file =
@@ -122,10 +130,33 @@ fn unless_short<T>(result: io::Result<T>) -> io::Result<Option<T>> {
 
 /// A file that is copied, restored or founded anew has another inode or another time of change.
 fn subject(seat: &Path, generation: Option<u64>) -> io::Result<Vec<u8>> {
-    let (boot, about) = (fs::read_to_string(BOOT_ID)?, fs::metadata(seat)?);
-    let boot = generation.map_or(boot.trim().into(), |it| format!("{}/{it}", boot.trim()));
-    let line = format!("{boot} {} {}.{}\n", about.ino(), about.ctime(), about.ctime_nsec());
+    let about = fs::metadata(seat)?;
+    let line =
+        format!("{} {} {}.{}\n", boot(generation)?, about.ino(), about.ctime(), about.ctime_nsec());
     Ok([line.as_bytes(), seat.as_os_str().as_bytes()].concat())
+}
+
+/// The same without the time of change, which `chown` and `chmod` move. A backup can bring a time of
+/// modification back, but not the birth of a token that a later note has replaced.
+fn lasting_subject(seat: &Path, generation: Option<u64>) -> io::Result<Vec<u8>> {
+    let mut line = boot(generation)?;
+    for path in [seat, &seat.with_file_name(TOKEN_FILE)] {
+        let about = fs::metadata(path)?;
+        let born = about.created()?.duration_since(UNIX_EPOCH).unwrap_or_default().as_nanos();
+        line += &format!(" {} {born} {}.{}", about.ino(), about.mtime(), about.mtime_nsec());
+    }
+    Ok([line.as_bytes(), b"\n", seat.as_os_str().as_bytes()].concat())
+}
+
+fn renew_token(seat: &Path) -> io::Result<()> {
+    let path = seat.with_file_name(TOKEN_FILE);
+    drop(fs::remove_file(&path));
+    File::options().write(true).create_new(true).mode(0o600).open(path).map(drop)
+}
+
+fn boot(generation: Option<u64>) -> io::Result<String> {
+    let boot = fs::read_to_string(BOOT_ID)?;
+    Ok(generation.map_or(boot.trim().into(), |it| format!("{}/{it}", boot.trim())))
 }
 
 /// A line that tells a folder from those that have its path in other mount namespaces.
@@ -248,6 +279,30 @@ mod tests {
     }
 
     #[test]
+    fn a_note_outlasts_a_change_of_mode_where_files_have_births() {
+        let (notes, voter) = noted();
+        await_a_tick();
+        for path in paths(&voter) {
+            fs::set_permissions(path, fs::Permissions::from_mode(0o600)).unwrap();
+        }
+        let has_births = voter.path().metadata().unwrap().created().is_ok();
+        assert_eq!(says(&notes, &voter), if has_births { SAID } else { BLANK_NOTE });
+    }
+
+    #[test]
+    fn a_backup_that_is_written_over_the_folder_revives_no_note() {
+        let (notes, voter) = noted();
+        let times = paths(&voter).into_iter().map(|it| (it.metadata().unwrap().modified(), it));
+        let backup = Vec::from_iter(times);
+        await_a_tick();
+        place(&TempDir::new().unwrap(), 1).open(voter.path()).unwrap();
+        for (time, path) in backup {
+            File::open(path).unwrap().set_modified(time.unwrap()).unwrap();
+        }
+        assert_eq!(says(&notes, &voter), BLANK_NOTE);
+    }
+
+    #[test]
     fn a_note_says_nothing_of_a_clone_nor_of_the_original_once_the_clone_has_run() {
         let (notes, voter) = noted();
         assert_eq!([says(&notes, &voter_folder()), says(&notes, &voter)], [BLANK_NOTE; 2]);
@@ -266,7 +321,10 @@ mod tests {
     fn a_note_of_another_boot_says_nothing() {
         let (notes, voter) = noted();
         let file = File::options().write(true).open(&paths(&notes)[0]).unwrap();
-        file.write_all_at(b"x", SAID.len() as u64).unwrap();
+        let (bytes, boot) = (fs::read(&paths(&notes)[0]).unwrap(), boot(None).unwrap());
+        for at in (0..bytes.len()).filter(|&at| bytes[at..].starts_with(boot.as_bytes())) {
+            file.write_all_at(b"x", at as u64).unwrap();
+        }
         assert_eq!(says(&notes, &voter), BLANK_NOTE);
     }
 
