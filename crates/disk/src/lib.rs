@@ -23,6 +23,7 @@ pub use aligned::{Aligned, is_aligned};
 pub use folder::OpenFolder;
 pub use real::{RealDisk, create_folder};
 pub use spindle::HeldArm;
+pub use table::limit_files_of_each_table;
 
 /// A flat folder of files and tables. Creating, renaming and removing are durable only after
 /// [`Disk::sync_names`].

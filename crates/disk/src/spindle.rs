@@ -17,8 +17,11 @@ use crate::{BLOCK_BYTES, OpenFolder};
 
 /// To write one block again takes a whole turn, which is 4 ms on the fastest drives.
 const LEAST_TURN: Duration = Duration::from_micros(3500);
-/// Busy flash may be slow a few times in a row. The first quick sync ends the probe.
+/// Busy flash is slow in spells. So only a disk that stays slow for so many syncs, and so long, is hard.
 const TRIES: usize = 32;
+const LEAST_PROBE: Duration = Duration::from_secs(2);
+/// One sync is quick on a hard disk too, if another's flush has just emptied the drive's cache.
+const QUICK_IN_A_ROW: usize = 2;
 
 /// A sync waits no longer than this for another thread's stretches, which take a little less on a sound disk.
 const LONGEST_WAIT: Duration = Duration::from_millis(500);
@@ -84,11 +87,21 @@ fn is_known_as_flash(device: u64) -> bool {
 
 fn is_slow_to_sync(folder: &OpenFolder) -> io::Result<bool> {
     let file = folder.open_file(".", OFlags::TMPFILE | OFlags::WRONLY)?;
-    for _ in 0..TRIES {
+    stays_slow(|| {
         let began = Instant::now();
         file.write_all_at(&[1; BLOCK_BYTES], 0)?;
         file.sync_data()?;
-        if began.elapsed() < LEAST_TURN {
+        Ok(began.elapsed())
+    })
+}
+
+fn stays_slow(mut time_a_sync: impl FnMut() -> io::Result<Duration>) -> io::Result<bool> {
+    let (mut tries, mut spent, mut quick) = (0, Duration::ZERO, 0);
+    while tries < TRIES || spent < LEAST_PROBE {
+        let took = time_a_sync()?;
+        (tries, spent) = (tries + 1, spent + took);
+        quick = if took < LEAST_TURN { quick + 1 } else { 0 };
+        if quick == QUICK_IN_A_ROW {
             return Ok(false);
         }
     }
@@ -98,6 +111,17 @@ fn is_slow_to_sync(folder: &OpenFolder) -> io::Result<bool> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    fn is_hard(micros: impl Fn(u64) -> u64) -> bool {
+        let mut syncs = (0..).map(micros).map(Duration::from_micros);
+        stays_slow(|| Ok(syncs.next().unwrap())).unwrap()
+    }
+
+    #[test]
+    fn a_busy_spell_makes_no_hard_disk_and_a_quick_sync_no_flash() {
+        assert!(!is_hard(|sync| if sync < 200 { 6000 } else { 150 }));
+        assert!(is_hard(|sync| if sync % 10 == 5 { 150 } else { 8300 }));
+    }
 
     #[test]
     fn only_other_threads_wait_for_the_arm_and_not_for_ever() {

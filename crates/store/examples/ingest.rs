@@ -49,7 +49,8 @@ fn open(options: &Options, path: &Path) -> Store {
 
 fn ingest(options: &Options, store: Store, bytes: &Bytes) -> (Measured, Option<Workers>) {
     let (sender, outcomes) = mpsc::channel();
-    let workers = Workers::spawn(store, move |tag, outcome| sender.send((tag, outcome)).unwrap());
+    let workers =
+        Workers::spawn(store, move |tag, outcome| sender.send((tag, outcome)).unwrap()).unwrap();
     let (digest, size) = (Digest::of(bytes), bytes.len() as u32);
     let chunk = |n| Chunk { id: ChunkId::new(&format!("run/{n}")).unwrap(), digest, size };
     let holders = [1, 2, 3].map(|n| Holder { server: ServerId(n), incarnation: 1 });

@@ -207,7 +207,8 @@ fn main() {
         (Digest::of(&random), assembly.finish())
     }));
     let mut bench = Bench {
-        workers: Workers::spawn(open(), move |tag, outcome| drop(sender.send((tag, outcome)))),
+        workers: Workers::spawn(open(), move |tag, outcome| drop(sender.send((tag, outcome))))
+            .unwrap(),
         outcomes,
         payloads,
         rng,

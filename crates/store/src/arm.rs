@@ -17,6 +17,8 @@ const MAX_CYCLE_BYTES: usize = 112 << 20;
 const MAX_CYCLE_CHANGES: usize = 48 << 10;
 /// While writes wait, reads have this long after each cycle. That leaves ingest four fifths of a saturated disk.
 const READ_TURN: Duration = Duration::from_millis(100);
+/// After so much reading, the oldest read goes out of order. The server judges a disk by its oldest job.
+const OLDEST_READ_EVERY: Duration = Duration::from_millis(200);
 
 pub enum Stroke<W, R> {
     /// These chunks, which may be none, and then [`Arm::take_changes`].
@@ -32,15 +34,18 @@ pub struct Arm<W, C, R> {
     changes: VecDeque<C>,
     /// With the place of each. These wait for the next sweep, so a reader that keeps ahead of the arm delays no other.
     reads: Vec<(u64, R)>,
-    sweep: VecDeque<(u64, R)>,
+    /// With the order in which each came.
+    sweep: VecDeque<(usize, R)>,
     /// How long reads have taken since the last cycle.
     read_for: Duration,
+    /// The same since a read last went out of order.
+    swept_for: Duration,
 }
 
 impl<W, C, R> Default for Arm<W, C, R> {
     fn default() -> Self {
-        let (writes, changes, reads, sweep, read_for) = Default::default();
-        Arm { writes, changes, reads, sweep, read_for }
+        let (writes, changes, reads, sweep, read_for, swept_for) = Default::default();
+        Arm { writes, changes, reads, sweep, read_for, swept_for }
     }
 }
 
@@ -62,11 +67,12 @@ impl<W, C, R> Arm<W, C, R> {
     pub fn next_stroke(&mut self) -> Option<Stroke<W, R>> {
         let has_cycle = !self.writes.is_empty() || !self.changes.is_empty();
         if self.sweep.is_empty() {
-            self.reads.sort_by_key(|&(place, _)| place);
-            self.sweep.extend(self.reads.drain(..));
+            let mut reads = Vec::from_iter(self.reads.drain(..).enumerate());
+            reads.sort_by_key(|&(_, (place, _))| place);
+            self.sweep.extend(reads.into_iter().map(|(order, (_, read))| (order, read)));
         }
         if !has_cycle || self.read_for < READ_TURN && !self.sweep.is_empty() {
-            return self.sweep.pop_front().map(|(_, read)| Stroke::Read(read));
+            return self.next_read().map(Stroke::Read);
         }
         self.read_for = Duration::ZERO;
         let (mut writes, mut cycle_bytes) = (Vec::new(), 0);
@@ -80,6 +86,15 @@ impl<W, C, R> Arm<W, C, R> {
         Some(Stroke::Cycle(writes))
     }
 
+    fn next_read(&mut self) -> Option<R> {
+        let mut next = 0;
+        if self.swept_for >= OLDEST_READ_EVERY {
+            self.swept_for = Duration::ZERO;
+            next = (0..self.sweep.len()).min_by_key(|&at| self.sweep[at].0)?;
+        }
+        self.sweep.remove(next).map(|(_, read)| read)
+    }
+
     /// Those that share the journal's write with the cycle's chunks, in the order in which they came.
     pub fn take_changes(&mut self) -> Vec<C> {
         self.changes.drain(..self.changes.len().min(MAX_CYCLE_CHANGES)).collect()
@@ -87,6 +102,7 @@ impl<W, C, R> Arm<W, C, R> {
 
     pub fn on_read(&mut self, took: Duration) {
         self.read_for += took;
+        self.swept_for += took;
     }
 }
 
@@ -119,6 +135,18 @@ mod tests {
         arm.push_read(0, ());
         arm.push_change(());
         assert_eq!(strokes(&mut arm), [1, 0], "reads have just had more than their turn");
+    }
+
+    #[test]
+    fn the_oldest_read_does_not_wait_for_a_long_sweep() {
+        let mut arm = Arm::<(), (), u64>::default();
+        (0..1000).rev().for_each(|place| arm.push_read(place, place));
+        let mut order = Vec::new();
+        while let Some(Stroke::Read(place)) = arm.next_stroke() {
+            order.push(place);
+            arm.on_read(Duration::from_millis(50));
+        }
+        assert_eq!((&order[..9], order.len()), (&[0, 1, 2, 3, 999, 4, 5, 6, 998][..], 1000));
     }
 
     #[test]

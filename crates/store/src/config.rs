@@ -4,7 +4,8 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Mutex};
 use std::thread::available_parallelism;
 
-use chunkcast_wire::{ClusterId, Release, ServerId, Version};
+use chunkcast_disk::Disk;
+use chunkcast_wire::{ClusterId, DiskClass, Release, ServerId, Version};
 
 use crate::Neighbours;
 
@@ -29,6 +30,8 @@ pub struct StoreConfig {
     pub write_lanes: usize,
     /// The descriptors that the store may use. It keeps half of them for writing, and an eighth for reading.
     pub open_files: usize,
+    /// Whether to work the disk as a hard one. With `None`, the disk is asked.
+    pub is_hard: Option<bool>,
     pub pulse: Pulse,
 }
 
@@ -46,8 +49,14 @@ impl StoreConfig {
             index_memory_bytes: 32 << 20,
             write_lanes: write_lanes_for(available_parallelism().map_or(1, usize::from)),
             open_files: 512,
+            is_hard: None,
             pulse: Pulse::default(),
         }
+    }
+
+    pub(crate) fn class_of(&self, disk: &dyn Disk) -> DiskClass {
+        let is_hard = self.is_hard.unwrap_or_else(|| disk.is_hard());
+        if is_hard { DiskClass::Hard } else { DiskClass::Flash }
     }
 }
 

@@ -1,6 +1,7 @@
-//! A queue with threads of its own, which start when there is work for them and sleep without it.
+//! A queue with threads of its own. All but the first start when there is work for them.
 
 use std::collections::VecDeque;
+use std::io;
 use std::sync::{Arc, Condvar, Mutex};
 use std::thread::{self, JoinHandle};
 
@@ -57,6 +58,18 @@ impl<T: Send + 'static> Pool<T> {
         Arc::new(Pool { name, max_threads, batch_weight, work, queue, has_work, has_room })
     }
 
+    /// Starts the first thread, which nothing may be pushed without. The pool can do without the others.
+    pub fn start(self: &Arc<Self>) -> io::Result<()> {
+        self.add_thread(&mut lock(&self.queue))
+    }
+
+    fn add_thread(self: &Arc<Self>, queue: &mut Queue<T>) -> io::Result<()> {
+        let (pool, thread) = (self.clone(), thread::Builder::new().name(self.name.into()));
+        queue.threads.push(thread.spawn(move || pool.serve())?);
+        queue.idle += 1;
+        Ok(())
+    }
+
     /// Queues items with their weights.
     pub fn push(self: &Arc<Self>, items: impl IntoIterator<Item = (usize, T)>) {
         self.push_in_turn(items.into_iter().map(|(weight, item)| (weight, None, item)));
@@ -88,14 +101,8 @@ impl<T: Send + 'static> Pool<T> {
         let wakes = batches.min(queue.items.len() - queued_before);
         let may_start = wakes.min(self.max_threads - queue.threads.len());
         for _ in 0..batches.saturating_sub(queue.idle).min(may_start) {
-            let pool = self.clone();
-            let thread = thread::Builder::new().name(self.name.into()).spawn(move || pool.serve());
-            match thread {
-                Ok(thread) => {
-                    queue.threads.push(thread);
-                    queue.idle += 1;
-                }
-                Err(error) => assert!(!queue.threads.is_empty(), "cannot start a thread: {error}"),
+            if self.add_thread(&mut queue).is_err() {
+                break;
             }
         }
         let wakes = wakes.min(queue.idle);
@@ -111,7 +118,7 @@ impl<T: Send + 'static> Pool<T> {
         }
         let mut queue = lock(&self.queue);
         let is_idle = queue.items.is_empty() && queue.idle == queue.threads.len();
-        if !is_idle || queue.light_out || queue.threads.is_empty() {
+        if !is_idle || queue.light_out {
             drop(queue);
             return self.push(items);
         }
@@ -205,6 +212,7 @@ mod tests {
     fn lower_turns_go_first_but_nothing_passes_an_item_with_no_turn() {
         let (done, order) = std::sync::mpsc::channel();
         let pool = Pool::new("test", 1, 1, move |items: Vec<usize>| done.send(items[0]).unwrap());
+        pool.start().unwrap();
         let turns = [Some(5), Some(9), Some(5), None, Some(7), Some(1), None];
         pool.push_in_turn(turns.into_iter().enumerate().map(|(item, turn)| (1, turn, item)));
         assert_eq!(Vec::from_iter(order.iter().take(turns.len())), [0, 2, 1, 3, 5, 4, 6]);

@@ -11,11 +11,12 @@ Streams were bounded by the limit, but each store kept up to 320 segment files o
 ## Fix
 
 A store is told its share. It keeps half of that open for writing and an eighth for reading, and opens other files again when it needs them.
+Each table, of a store or of the voter, keeps at most a quarter of a share open. A first fix had left them at 128.
 
 ## Cost
 
-More calls of `open` under a low limit; not measured. Nothing changes with 512 descriptors for each folder. The tables are not bound by the share, so a voter can still run out, and is then started again.
+More calls of `open` under a low limit; not measured. Nothing changes with 512 descriptors for each folder.
 
 ## Test
 
-`a_store_keeps_within_its_share_of_descriptors`.
+`a_store_keeps_within_its_share_of_descriptors` and `a_table_keeps_within_its_share_of_descriptors`.

@@ -192,7 +192,7 @@ fn lie_to_recover(recoveries: u16, distort: fn(&mut MapUpdate)) {
     notes.for_each(drop);
     recover.wait().unwrap();
 
-    assert!(within(60, || outcome(cluster.run("recover --yes --lost server:5")).is_ok()));
+    assert!(within(30, || outcome(cluster.run("recover --yes --lost server:5")).is_ok()));
     // With every server draining, nothing could be written.
     assert!(within(60, || cluster.put("new/0", b"frame").is_ok()));
     assert_eq!(cluster.run("put run/new input --timeout 60").status.code(), Some(10));

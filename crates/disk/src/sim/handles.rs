@@ -93,6 +93,11 @@ impl File for SimFile {
         Ok(state.contents.inodes[&self.inode].size())
     }
 
+    fn linked_size(&self) -> io::Result<u64> {
+        let has_name = self.disk.state().contents.names.values().any(|it| *it == self.inode);
+        self.size().map(|size| if has_name { size } else { 0 })
+    }
+
     fn used_bytes(&self) -> io::Result<u64> {
         let state = self.disk.state();
         state.check(self.process)?;

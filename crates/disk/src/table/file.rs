@@ -9,6 +9,7 @@
 //! misplaced write is caught like a flipped bit.
 
 use std::io;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
 use quick_cache::Weighter;
@@ -25,7 +26,12 @@ const BLOCKS_PER_PARTITION: usize = 64;
 /// About what a full partition's index and filter take in memory.
 const PARTITION_MEMORY_BYTES: u64 = 8 << 10;
 const WRITE_BYTES: usize = 1 << 20;
-const MAX_OPEN_FILES: usize = 128;
+static MAX_OPEN_FILES: AtomicUsize = AtomicUsize::new(128);
+
+/// The tables that the process opens from now on keep at most `files` open between reads.
+pub fn limit_files_of_each_table(files: usize) {
+    MAX_OPEN_FILES.store(files.max(1), Relaxed);
+}
 const CHECKSUM_BYTES: usize = 4;
 
 /// Where a piece lies in its file, with its checksum.
@@ -102,7 +108,7 @@ impl Folder {
         let memory_bytes = memory_bytes.max(1 << 20);
         let items = (memory_bytes / PARTITION_MEMORY_BYTES) as usize;
         let partitions = Cache::with_weighter(items, memory_bytes, ByMemory);
-        Folder { disk, handles: Cache::new(MAX_OPEN_FILES), partitions }
+        Folder { disk, handles: Cache::new(MAX_OPEN_FILES.load(Relaxed)), partitions }
     }
 
     /// Removes a file that nobody reads any more. It is no error if it is gone already.

@@ -34,6 +34,7 @@ use std::{fmt, io};
 use rustix::fs::{Advice, OFlags};
 use serde::{Deserialize, Serialize};
 
+pub use self::file::limit_files_of_each_table;
 pub(crate) use self::read_only::open_read_only;
 use self::tree::Tree;
 use crate::{Changes, Disk, KeyRange, OpenFolder, Table, View, Visitor, replace};

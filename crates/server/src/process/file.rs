@@ -37,6 +37,9 @@ pub struct ServerFile {
     /// flash while it has room, and then to hard disks.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub more_data: Vec<PathBuf>,
+    /// Whether all the data folders are on hard disks, or none. By default the server times each disk at its start,
+    /// which can mislead it about a virtual disk that is busy, or a drive behind a cache.
+    pub hard_disks: Option<bool>,
     /// Whether a new store may lie on the root file system. Otherwise the server takes a data folder
     /// there for the mount point of a disk that is not mounted yet. A temporary folder, or a server on
     /// loopback, does not need it.
@@ -87,6 +90,7 @@ impl ServerFile {
             data,
             voter_data: None,
             more_data: Vec::new(),
+            hard_disks: None,
             system_disk: false,
             disk_gb: None,
             listen: None,
@@ -180,7 +184,8 @@ impl ServerFile {
         let disks = 1 + self.more_data.len() as u64;
         let capacity_bytes =
             self.disk_gb.filter(|gb| *gb > 0.0).map(|gb| (gb * 1e9) as u64 / disks);
-        StoreConfig { capacity_bytes, ..StoreConfig::new(cluster.id, self.id) }
+        let usual = StoreConfig::new(cluster.id, self.id);
+        StoreConfig { capacity_bytes, is_hard: self.hard_disks, ..usual }
     }
 
     pub(super) fn config(

@@ -259,6 +259,7 @@ fn start(
     // The supervisor tries again each second, and opening the disks is not cheap.
     address::check(location.addr)?;
     let (open_files, streams_max) = share_descriptors(file);
+    chunkcast_disk::limit_files_of_each_table(open_files / 4);
     let voter_space = VoterSpace::default();
     let stores = open_stores(file, &cluster, &voter_space, open_files, &open_disk)?;
     let opened =
@@ -500,7 +501,8 @@ fn serve(
             handle.send(JobDone { tag, result });
         })
     };
-    let workers: Vec<_> = stores.into_iter().map(|store| store.map(start)).collect();
+    let workers = stores.into_iter().map(|store| store.map(start).transpose());
+    let workers = workers.collect::<io::Result<Vec<_>>>().map_err(ServerError::Thread)?;
     let folders = Vec::from_iter(file.data_folders().cloned());
     spawn_watched("server", move || {
         let is_waiting = Arc::new(AtomicBool::new(false));

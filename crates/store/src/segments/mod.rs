@@ -146,7 +146,7 @@ impl Segments {
         };
         let sizes = list(&*disk)?.into_iter().map(size).collect::<io::Result<_>>()?;
         let mut allocator = Allocator::new(sizes, unused_file, config.open_files / 2);
-        allocator.class = if disk.is_hard() { DiskClass::Hard } else { DiskClass::Flash };
+        allocator.class = config.class_of(&*disk);
         Ok(Segments {
             class: allocator.class,
             allocator: Arc::new(Mutex::new(allocator)),

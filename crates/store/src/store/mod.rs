@@ -11,6 +11,8 @@ mod refused;
 mod reindex;
 mod salvage;
 mod slices;
+#[cfg(test)]
+mod tests;
 mod write_ahead;
 
 use std::cell::{Cell, OnceCell};
@@ -413,6 +415,7 @@ impl Store {
             match read(slot.extent) {
                 Ok(Some(found)) => return Ok((slot, found)),
                 Ok(None) => {}
+                Err(_) if self.slot(chunk)?.map(|it| it.extent) != tried => {}
                 Err(error) => self.unreadable(format_args!("the copy of {}", chunk.id), error)?,
             }
         }

@@ -8,6 +8,7 @@ use std::sync::{Arc, Mutex, OnceLock};
 
 use bytes::Bytes;
 use chunkcast_disk::{Disk, Table, is_damage, is_full, is_shortage};
+use chunkcast_wire::DiskClass;
 
 use super::{Change, LongJob, Store, reindex};
 use crate::index::{self, EmptyTable, Index, Occupancy};
@@ -157,7 +158,8 @@ impl Store {
         tail: Tail,
     ) -> Result<Loaded, OpenError> {
         let meter = Meter::default();
-        let journal = Mutex::new(Journal::after(disk.clone(), meter.clone(), &tail));
+        let is_hard = config.class_of(&*disk) == DiskClass::Hard;
+        let journal = Mutex::new(Journal::after(disk.clone(), meter.clone(), &tail, is_hard));
         let checkpointed = index.occupancies();
         index.replay(&tail)?;
         let mut log_binding = SavedLogBinding::load(&*disk)?;

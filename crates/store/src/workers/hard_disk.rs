@@ -65,6 +65,10 @@ impl HardDisk {
         HardDisk { store, report, arm, thread, reports }
     }
 
+    pub fn start(&self) -> std::io::Result<()> {
+        self.thread.start().and_then(|()| self.reports.start())
+    }
+
     /// Checks the chunks on the calling thread.
     pub fn write(&self, writes: Vec<(u64, Write)>) {
         let (mut tags_and_turns, mut contents) = (Vec::new(), Vec::new());

@@ -184,7 +184,7 @@ fn what_a_restart_shows_stays_through_errors_kills_and_full_disks() {
 
 #[test]
 fn so_it_does_on_a_hard_disk() {
-    mix_faults(&frames_of_three_directories(), true, 0..4);
+    mix_faults(&frames_of_three_directories(), true, 0..24);
 }
 
 /// Long enough to cross files of the journal.
@@ -235,4 +235,24 @@ fn a_disk_that_went_back_and_stored_as_much_again_shows_that_at_its_next_start()
     let by_an_earlier_release = |pages| Job::CheckMark(Mark { session: 1, writes: pages });
     assert_eq!(one(&store, by_an_earlier_release(own.pages())), Ok(Done::Saved));
     assert_eq!(one(&store, by_an_earlier_release(own.pages() + 1)), Ok(Done::Disowned));
+}
+
+/// The start writes the last batch again, and its checkpoint then removes the file that has it.
+#[test]
+fn a_store_that_stopped_at_the_end_of_a_journal_file_takes_writes_again() {
+    let disk = SimDisk::new(0);
+    let without_checkpoints = StoreConfig { checkpoint_changes: 1 << 20, ..config() };
+    let (store, _) = Store::open(disk.shared(), without_checkpoints.clone()).unwrap();
+    store.run((0..100).map(|n| Frame::new(n, 1).keep()).collect());
+    disk.kill();
+    let (store, recovered) = Store::open(disk.shared(), without_checkpoints).unwrap();
+    for _ in recovered.mark.pages()..1024 {
+        one(&store, Job::SaveIdentity(identity(1))).unwrap();
+    }
+    disk.kill();
+    let (store, recovered) = open(&disk);
+    assert_eq!(recovered.mark.pages(), 1024);
+    store.run(Vec::new());
+    assert!(!disk.shared().list().unwrap().contains(&"journal-000000000000".into()));
+    one(&store, Job::SaveIdentity(identity(1))).unwrap();
 }

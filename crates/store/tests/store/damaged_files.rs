@@ -43,9 +43,8 @@ impl Harm {
 
 fn open_real(folder: &TempDir) -> Result<(Store, Recovered), OpenError> {
     let disk = Arc::new(RealDisk::open(folder).unwrap());
-    // A busy machine's disk can pass for a hard one, which gets a checkpoint a sixth as often.
-    let checkpoint_changes = if disk.is_hard() { 8 } else { config().checkpoint_changes };
-    Store::open(disk, StoreConfig { reserve_bytes: 0, checkpoint_changes, ..config() })
+    // A hard disk gets a checkpoint a sixth as often.
+    Store::open(disk, StoreConfig { reserve_bytes: 0, is_hard: Some(false), ..config() })
 }
 
 /// Most copies are in the index's one checkpoint, and the last only in the journal.

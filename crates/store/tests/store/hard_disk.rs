@@ -19,7 +19,8 @@ fn the_arm_answers_every_job_and_what_it_has_answered_outlasts_a_power_cut() {
     let (store, recovered) = open(&disk);
     assert_eq!(recovered.class, DiskClass::Hard);
     let (sender, outcomes) = mpsc::channel();
-    let workers = Workers::spawn(store, move |tag, outcome| sender.send((tag, outcome)).unwrap());
+    let workers =
+        Workers::spawn(store, move |tag, outcome| sender.send((tag, outcome)).unwrap()).unwrap();
     let frame = |n: usize| Frame::named(&format!("{}/{n}", n % 4), [8000, 1, 300_001][n % 3]);
     let (frames, absent) = (Vec::from_iter((0..100).map(frame)), frame(100));
     workers.submit(0, Job::Read(absent.chunk.clone()));
@@ -40,6 +41,14 @@ fn the_arm_answers_every_job_and_what_it_has_answered_outlasts_a_power_cut() {
     drop(workers);
     let copies = audit(&disk).unwrap().copies;
     assert!(copies.len() == 100 && copies.iter().all(|it| it.sound && it.noted.is_some()));
+}
+
+#[test]
+fn the_setting_overrules_the_disk() {
+    for (disk, is_hard) in [(hard_disk(), false), (SimDisk::new(0), true)] {
+        let config = StoreConfig { is_hard: Some(is_hard), ..config() };
+        assert_eq!(Store::open(disk.shared(), config).unwrap().1.class == DiskClass::Hard, is_hard);
+    }
 }
 
 #[test]

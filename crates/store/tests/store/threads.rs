@@ -10,7 +10,8 @@ fn workers_fill_a_real_folder_that_can_rot_under_them() {
     let folder = tempfile::tempdir().unwrap();
     let (store, _) = Store::open(Arc::new(RealDisk::open(&folder).unwrap()), config()).unwrap();
     let (sender, outcomes) = mpsc::channel();
-    let workers = Workers::spawn(store, move |tag, outcome| sender.send((tag, outcome)).unwrap());
+    let workers =
+        Workers::spawn(store, move |tag, outcome| sender.send((tag, outcome)).unwrap()).unwrap();
     let frames =
         Vec::from_iter((0..200).map(|n| Frame::new(n, [8000, 1, 300_001][n as usize % 3])));
     (0..).zip(&frames).for_each(|(tag, frame)| workers.submit(tag, frame.keep()));

@@ -299,7 +299,7 @@ fn workers_may_run_the_jobs_of_one_chunk_at_once() {
     let (store, _) = Store::open(disk, roomy_config()).unwrap();
     one(&store, Job::SaveIdentity(identity(1))).unwrap();
     let (sender, outcomes) = mpsc::channel();
-    let workers = Workers::spawn(store, move |_, outcome| sender.send(outcome).unwrap());
+    let workers = Workers::spawn(store, move |_, outcome| sender.send(outcome).unwrap()).unwrap();
     for number in 0..60 {
         let mut arrival = Arrival::of(&Frame::new(number, 4 * STEP_BYTES + 1));
         std::iter::from_fn(|| arrival.next_part()).for_each(|job| workers.submit(0, job));
