@@ -43,10 +43,10 @@ Not chosen:
 
 ## What remains
 
-Two checksums agree once in 16,384 or 65,536. A page that a checkpoint has trimmed shows nothing, which needs the resumed server to pass a checkpoint, one in 16,384 changes, before it restarts or reaches a voter.
+Two checksums agree once in 16,384 or 65,536. At first a page that a checkpoint had trimmed showed nothing. Each checkpoint now saves its pages' checksums as a row of the index, which an earlier release ignores. At least the last 131,072 are kept, in up to 1.6 MB. A resumed server that writes more pages than that before it restarts or reaches a voter is still missed.
 A voter on such a machine has [signs of its own](../consensus/bug-resumed-voter.md). No real virtual machine was tried.
 
 ## Test
 
-`a_server_that_is_resumed_from_a_snapshot_is_told_so`, `a_server_that_has_gone_back_gives_up_its_incarnation` and `a_disk_that_went_back_and_stored_as_much_again_shows_that_at_its_next_start`.
+`a_server_that_is_resumed_from_a_snapshot_is_told_so`, `a_server_that_has_gone_back_gives_up_its_incarnation`, `a_disk_that_went_back_shows_that_even_after_the_page_is_trimmed` and `a_disk_that_went_back_and_stored_as_much_again_shows_that_at_its_next_start`.
 On real processes, `a_disk_that_went_back_and_wrote_more_than_it_lost_gets_its_copies_again`.

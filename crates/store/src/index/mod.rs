@@ -5,6 +5,7 @@
 //! A retired run's rows are not removed one by one. Recycling its segments hides them, and a later
 //! checkpoint clears their whole range of keys.
 
+mod checksums;
 mod empty_table;
 mod layer;
 mod receipts;
@@ -28,7 +29,7 @@ use self::rows::{
 };
 pub(crate) use self::usage::{Occupancy, Sweep};
 use self::usage::{Usage, Usages, ancestors};
-use crate::journal::{Entry, Tail};
+use crate::journal::{Checksums, Entry, Tail};
 pub(crate) use crate::journal::{Slot, VoucherName};
 use crate::record::{Extent, SegmentId};
 use crate::{Identity, lock};
@@ -58,6 +59,7 @@ pub(crate) struct RowPage {
 pub(crate) struct Checkpoint {
     pub head: Head,
     position: Option<LogPosition>,
+    checksums: Checksums,
     layer: Layer,
     receipts: ReceiptLayer,
     vouchers: Vouchers,
@@ -72,6 +74,7 @@ struct State {
     /// The first page of the journal that the table lacks.
     first_unsaved_page: u64,
     position: Option<LogPosition>,
+    checksums: Checksums,
     recent: Layer,
     receipts: ReceiptLayer,
     /// All of them, and those that no checkpoint has taken yet.
@@ -124,6 +127,7 @@ impl Index {
             let old = if let Entry::Copy(chunk, _) = entry { self.get(chunk)? } else { None };
             lock(&self.state).update(Update { entry: entry.clone(), old });
         }
+        self.add_checksums(&tail.checksums());
         self.apply(Vec::new(), tail.next_page);
         Ok(())
     }
@@ -413,6 +417,7 @@ impl Index {
             Arc::new(Checkpoint {
                 head: state.head,
                 position: state.position,
+                checksums: checksums::take_below(&mut state.checksums, state.head.next_page),
                 layer: std::mem::take(&mut state.recent),
                 receipts: std::mem::take(&mut state.receipts),
                 vouchers: std::mem::take(&mut state.new_vouchers),
@@ -428,7 +433,9 @@ impl Index {
     pub fn save(&self, checkpoint: &Checkpoint) -> io::Result<()> {
         let kinds = [COPY, RECEIPT, SHARED_RECEIPT, UNDECIDED];
         let ranges = |run| kinds.map(|kind| rows::run_range(kind, run));
-        let cleared = Vec::from_iter(checkpoint.cleared.iter().flat_map(ranges));
+        let mut cleared = Vec::from_iter(checkpoint.cleared.iter().flat_map(ranges));
+        let first_page = lock(&self.state).first_unsaved_page;
+        cleared.extend(checksums::outdated_by(first_page..checkpoint.head.next_page));
         self.table.clear_and_commit(&cleared, checkpoint.changes(&*self.table)?)?;
         let state = &mut *lock(&self.state);
         let Usages { sweeps, swept, .. } = &state.usages;
@@ -526,6 +533,10 @@ impl Checkpoint {
     fn changes(&self, table: &dyn Table) -> io::Result<Changes> {
         let mut changes = vec![(vec![HEAD], Some(codec::encode(&self.head)))];
         changes.extend(self.position.map(|it| (vec![POSITION], Some(codec::encode(&it)))));
+        if !self.checksums.is_empty() {
+            let key = rows::checksums_key(self.head.next_page);
+            changes.push((key, Some(codec::encode(&self.checksums))));
+        }
         for (file, usage) in &self.files {
             changes.push((rows::file_key(*file), usage.as_ref().map(codec::encode)));
         }

@@ -15,6 +15,8 @@ use crate::journal::Slot;
 pub(super) const COPY: u8 = b'c';
 /// The only row with a [`Head`].
 pub(super) const HEAD: u8 = b'h';
+/// The first page after a checkpoint, and the [`Checksums`](crate::journal::Checksums) of the pages since the one before.
+pub(super) const CHECKSUMS: u8 = b'j';
 /// The only row with a [`LogPosition`](chunkcast_wire::LogPosition).
 pub(super) const POSITION: u8 = b'p';
 /// A noted chunk, and its [`KeptReceipt`](crate::journal::KeptReceipt).
@@ -66,6 +68,10 @@ pub(super) fn shared_receipt_key(directory: &str, number: u64) -> Vec<u8> {
 
 pub(super) fn file_key(file: u32) -> Vec<u8> {
     [&[SEGMENT][..], &file.to_be_bytes()].concat()
+}
+
+pub(super) fn checksums_key(next_page: u64) -> Vec<u8> {
+    [&[CHECKSUMS][..], &next_page.to_be_bytes()].concat()
 }
 
 pub(super) fn run_key(kind: u8, run: &Run) -> Vec<u8> {

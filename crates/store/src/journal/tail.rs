@@ -81,6 +81,10 @@ impl Tail {
         Ok(tail)
     }
 
+    pub fn checksums(&self) -> super::Checksums {
+        self.pages.iter().map(|it| (it.number, super::page::short_checksum(&it.encode()))).collect()
+    }
+
     fn of(first_page: u64, mut pairs: Vec<Pair>) -> Tail {
         while pairs.pop_if(|pair| matches!(pair, Pair::Blank)).is_some() {}
         let synced = pairs.iter().filter_map(Pair::page).map(|page| page.synced).max().unwrap_or(0);

@@ -431,11 +431,14 @@ impl Store {
         Mark::new(head.identity.session, head.next_page, last_page.map(|(_, checksum)| checksum))
     }
 
-    /// A machine that is resumed from a snapshot can write as many pages as it has lost. A page that
-    /// is trimmed or unreadable shows nothing.
+    /// A machine that is resumed from a snapshot can write as many pages as it has lost. A page whose
+    /// checksum is forgotten or unreadable shows nothing.
     fn check_mark(&self, mark: Mark) -> Done {
         let is_other = |checksum| {
-            let own = crate::journal::checksum_of(&*self.disk, mark.pages().saturating_sub(1));
+            let page = mark.pages().saturating_sub(1);
+            // In this order, since a checkpoint saves the checksum and then trims the page.
+            let own = crate::journal::checksum_of(&*self.disk, page)
+                .or_else(|| self.index.saved_checksum(page).ok()?);
             own.is_some_and(|own| own != checksum)
         };
         if mark.pages() <= self.mark().pages() && !mark.checksum().is_some_and(is_other) {

@@ -256,3 +256,28 @@ fn a_store_that_stopped_at_the_end_of_a_journal_file_takes_writes_again() {
     assert!(!disk.shared().list().unwrap().contains(&"journal-000000000000".into()));
     one(&store, Job::SaveIdentity(identity(1))).unwrap();
 }
+
+#[test]
+fn a_disk_that_went_back_shows_that_even_after_the_page_is_trimmed() {
+    let disk = SimDisk::new(0);
+    one(&open(&disk).0, Job::SaveIdentity(identity(1))).unwrap();
+    let snapshot = disk.snapshot();
+    let [lost, own] = [1, 2].map(|number| {
+        disk.restore(&snapshot);
+        let kept = one(&open(&disk).0, Frame::new(number, 1000).keep());
+        let Ok(Done::Kept { mark }) = kept else { panic!("{kept:?}") };
+        disk.kill();
+        mark
+    });
+    let (store, _) = open(&disk);
+    let mut marks = vec![own];
+    for number in 3..1200 {
+        let Ok(Done::Kept { mark }) = one(&store, Frame::new(number, 1).keep()) else { panic!() };
+        marks.push(mark);
+    }
+    disk.kill();
+    let (store, _) = open(&disk);
+    assert!(!disk.shared().list().unwrap().contains(&"journal-000000000000".into()));
+    assert_eq!(one(&store, Job::CheckMark(lost)), Ok(Done::Disowned));
+    assert!(marks.into_iter().all(|it| one(&store, Job::CheckMark(it)) == Ok(Done::Saved)));
+}
