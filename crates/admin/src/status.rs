@@ -56,6 +56,7 @@ pub fn health(status: &ClusterStatus, probed: &Probed) -> &'static str {
         // Nothing is left to move, so a drained server is not missed.
         _ if status.servers.iter().any(|it| !it.up && !it.member.draining) => "degraded",
         _ if !probed.network_faults.is_empty() || probed.failed_disks.total() > 0 => "degraded",
+        _ if probed.has_a_stalled_disk() => "degraded",
         _ if !status.absent_voters.is_empty() => "degraded",
         _ if status.seats.iter().any(|seat| seat.joining.is_some()) => "degraded",
         _ if status.seats.len() < could_vote.take(status.wanted_seats).count() => "degraded",
@@ -161,6 +162,15 @@ mod tests {
             healing: Healing { surveyed: true, balance, ..Healing::default() },
             ..ClusterStatus::default()
         }
+    }
+
+    #[test]
+    fn copies_are_not_called_complete_beside_a_server_that_is_down() {
+        let mut status = status(5);
+        let is_complete = |it: &_| summary(it, &Probed::default()).contains("no chunk is short");
+        assert!(is_complete(&status));
+        status.servers[7].up = false;
+        assert!(!is_complete(&status));
     }
 
     #[test]

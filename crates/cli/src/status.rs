@@ -258,6 +258,7 @@ impl Scrub {
         }
         let client = connection.connect(chunkcast_client::Options::default().timeout)?;
         let (mut down, mut failed, mut failed_voters) = (Vec::new(), Vec::new(), Vec::new());
+        let mut partly = Vec::new();
         if self.servers.is_empty() {
             // The copies of a fenced server no longer count, so there is nothing on it to verify.
             let status = block_on(client.status())?;
@@ -278,6 +279,12 @@ impl Scrub {
                 }
                 result => result.context(server)?,
             }
+            // A scrub passes over a disk that has failed, also if it fails meanwhile.
+            if !block_on(client.vitals(server)).is_ok_and(|it| it.failed_disks == 0) {
+                scrub_voter(&client, server, self.timeout);
+                partly.push(server);
+                continue;
+            }
             if !scrub_voter(&client, server, self.timeout) {
                 failed_voters.push(server);
                 continue;
@@ -291,6 +298,12 @@ impl Scrub {
         if !failed.is_empty() {
             let failed = output::list(failed);
             problems.push(format!("silent or with no working disk, and so not verified: {failed}"));
+        }
+        if !partly.is_empty() {
+            let partly = output::list(partly);
+            problems.push(format!(
+                "with a failed disk or silent since, and so verified only in part: {partly}"
+            ));
         }
         if !failed_voters.is_empty() {
             let failed = output::list(failed_voters);

@@ -39,6 +39,13 @@ pub struct DiskTime {
     pub is_last_only: bool,
 }
 
+impl DiskTime {
+    /// Whether its writes now take longer than a writer usually waits.
+    pub fn is_stalled(&self) -> bool {
+        !self.is_last_only && self.write_us >= 10_000_000
+    }
+}
+
 impl Recent {
     /// Leaves out the keys that the asker may not know of.
     pub fn confine(&mut self, asker: Option<&Grant>) {

@@ -30,6 +30,10 @@ impl Probed {
         Probed { failed_disks, scrubs, releases, vitals: vitals.clone(), ..Probed::default() }
     }
 
+    pub fn has_a_stalled_disk(&self) -> bool {
+        self.vitals.values().any(|it| it.recent.slowest_disk.is_some_and(|it| it.is_stalled()))
+    }
+
     /// The class of the disks that take the server's new chunks, if it has answered.
     pub fn writes_to(&self, server: ServerId) -> Option<DiskClass> {
         Some(self.vitals.get(&server)?.recent.disk_class)

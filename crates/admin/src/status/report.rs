@@ -21,8 +21,16 @@ pub fn summary(status: &ClusterStatus, probed: &Probed) -> String {
     let in_state =
         |name| (servers.iter().filter(|it| state(status, it) == name).count() as u64, name);
     let states = counted(&["up", "draining", "down", "unknown", "fenced"].map(in_state));
+    let is_missed =
+        |it: &&chunkcast_wire::ServerStatus| !it.member.draining && state(status, it) == "down";
+    let down = servers.iter().filter(is_missed).count();
     let short = match counted(&[(none, "with no copy"), (one, "with one"), (two, "with two")]) {
         short if !surveyed => format!("still being counted{}", short_so_far(&short)),
+        short if short.is_empty() && down > 0 => {
+            format!(
+                "not known: the copies on servers that are down ({down}) count until their fence"
+            )
+        }
         short if short.is_empty() => "no chunk is short of copies".into(),
         short => format!("short of copies: {short}"),
     };

@@ -175,6 +175,9 @@ impl Monitor {
             self.board.lock().unwrap_or_else(PoisonError::into_inner).clone();
         let stuck = (chunkcast_net::now() - pinned > STUCK_AFTER).then_some("the core is stuck");
         let unready = stuck.or(match vitals.refusal {
+            _ if vitals.recent.quickest_disk.is_some_and(|it| it.is_stalled()) => {
+                Some("no disk finishes a write")
+            }
             // Being busy is back-pressure at work, and passes in milliseconds.
             None | Some(Refusal::Busy) => None,
             Some(Refusal::NoMajority) => Some("not in touch with a majority of the voters"),
