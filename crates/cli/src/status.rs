@@ -68,12 +68,13 @@ impl Status {
         let receipts = Receipts::ask(&client, &connection.file()?, &status);
         let quotas = status.leader.and_then(|_| quota::ask_briefly(&client, ""));
         let doubts = match custody::doubts(&status.custody) {
-            0 => Vec::new(),
-            _ => block_on(client.doubts("", None)).unwrap_or_default(),
+            0 => Some(Vec::new()),
+            _ => block_on(client.doubts("", None)).ok(),
         };
         let printed = if json {
             let mut json = to_json(&status, &probed);
-            json["doubtful"] = doubts.iter().map(ToString::to_string).collect();
+            json["doubtful"] =
+                doubts.map(|it| Vec::from_iter(it.iter().map(ToString::to_string))).into();
             json["receipts"] = receipts.to_json();
             json["quotas"] = quotas.as_deref().map(quota::to_json).into();
             output::json(&json)
@@ -84,7 +85,7 @@ impl Status {
                 summary(&status, &probed),
                 String::from_iter(warnings.map(|it| format!("Quota    {it}\n"))),
                 custody::lines(&status),
-                custody::doubt_line(&status.custody, &doubts),
+                custody::doubt_line(&status.custody, &doubts.unwrap_or_default()),
                 receipts.line(),
                 server_table(&status, &probed, self.all)
             ))
