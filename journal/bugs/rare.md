@@ -20,7 +20,7 @@ None of these loses data or gives wrong bytes. [The known issues](../../docs/ref
 
 | What happens | What to do |
 |---|---|
-| A server is [resumed from a snapshot](placement/bug-resumed-server.md) with no `/dev/vmclock0`, and restarts before it reaches a voter. If it has written more than it lost, the log still counts its lost copies one time in 65,536, or whenever a checkpoint has trimmed the page that the log knows. Disowning every such disk would rebuild sound ones. † | Do not resume servers from snapshots. After one, empty that server's folder. |
+| A server is [resumed from a snapshot](placement/bug-resumed-server.md) with no `/dev/vmclock0`, and restarts before it reaches a voter. If it has written more than it lost, the log still counts its lost copies one time in 65,536, or once it has written over 131,072 more pages of its journal. Disowning every such disk would rebuild sound ones. † | Do not resume servers from snapshots. After one, empty that server's folder. |
 | Data folders on datasets that share a pool [each count all its free space](storage/bug-folders-on-one-disk-count-its-space-twice.md). Folders on one device share theirs, but each dataset is a device of its own. † | Use one folder in each pool. |
 | A whole series has [inner files with sparse numbers](interfaces/bug-missing-fails-a-series-with-sparse-files.md), such as previews. `ls --missing` calls those gaps, and exits 3. Names cannot tell them from a run that lost files. | Use `series missing`. |
 | A chunk was committed but [never acknowledged](consensus/bug-unacknowledged-chunk-in-a-minority.md), and its holder in a minority has not heard of that. It is `unavailable` there, even if it was read elsewhere. Hiding each chunk until all its holders know has not been tried. | Wait for the cut to heal. |
