@@ -6,6 +6,6 @@
 
 **Cause.** The wait for a leader printed nothing, servers of another log were awaited like slow ones, and "not up" was worded as "stopped".
 
-**Fix.** Each wait names its servers every 5 s. Servers that follow another log end the wait, and the command then asks for `--force`, as it does with no leader.
+**Fix.** Each wait names its servers every 5 s. Servers that follow another log end the wait, and the command then asks for `--force`, as it does with no leader. A server is said to have stopped only if its machine refuses the connection.
 
-**Test.** None asserts these words. The simulated disasters run the same code.
+**Test.** `unmounted-disk-on-a-stopped-server` has the server that did stop. None asserts the other words. The simulated disasters run the same code.

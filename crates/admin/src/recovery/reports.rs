@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use chunkcast_wire::{ClusterStatus, RecoveryStage, Seat, ServerId, VOTERS};
+use chunkcast_wire::{ClusterStatus, Location, RecoveryStage, Seat, ServerId, VOTERS};
 use indicatif::HumanCount;
 
 use super::Failure;
@@ -78,7 +78,7 @@ pub async fn await_all(
             if only_mounts_are_awaited(asking, census, &status, lost) {
                 return Ok(status);
             }
-            name_stopped_servers_in_dispute(asking, census, &status, log, lost);
+            name_stopped_servers_in_dispute(asking, census, &status, log, lost).await;
             asking.note(doing);
             told_at = asking.now();
         }
@@ -163,23 +163,32 @@ fn only_mounts_are_awaited(
 }
 
 /// One that has stopped cannot say where its stores lay, so this is no proof, and the wait goes on.
-fn name_stopped_servers_in_dispute(
+async fn name_stopped_servers_in_dispute(
     asking: &Asking,
     census: &Census,
     status: &ClusterStatus,
     log: &Log,
     lost: &Losses,
 ) {
-    let stopped = status.servers.iter().filter(|it| !it.up).map(|it| it.member.location.server);
-    for server in stopped.filter(|it| !lost.servers.contains(it)) {
-        if reporting(status).iter().any(|&it| census.recalls_silent(it, server, log.founding)) {
-            asking.note(format_args!(
-                "{server} is not in touch with the log, and others recall a mount that it may lack. \
-                 If so, their reports wait until it joins with its disks mounted and a valid key, or \
-                 is named in --lost."
-            ));
-        }
-    }
+    let away = status.servers.iter().filter(|it| !it.up).map(|it| it.member.location);
+    let is_in_dispute = |at: &Location| {
+        !lost.servers.contains(&at.server)
+            && reporting(status)
+                .iter()
+                .any(|&it| census.recalls_silent(it, at.server, log.founding))
+    };
+    let name = async |Location { server, addr, .. }| {
+        // One that runs with a revoked key is not up either.
+        let state = match asking.is_refused_at(addr).await {
+            true => "has stopped",
+            false => "is not in touch with the log",
+        };
+        asking.note(format_args!(
+            "{server} {state}, and others recall a mount that it may lack. If so, their reports wait \
+             until it joins with its disks mounted and a valid key, or is named in --lost."
+        ));
+    };
+    each(away.filter(is_in_dispute).map(&name)).await;
 }
 
 pub fn roll_call(status: &ClusterStatus) -> String {
