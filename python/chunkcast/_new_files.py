@@ -88,6 +88,8 @@ class NewFile(OneHdf5File, io.BufferedIOBase):
     # For `__del__`, if Ctrl-C ends `__init__`.
     _has_ended, _has_failed, _owes_an_error = True, False, False
     _is_refusing_a_type = _is_getting_our_wrapper = False
+    # Once it is given up, its wrapper or codec may still have to empty itself into it.
+    _is_a_sink = False
 
     def __init__(self, path: str, mode: str, target: Target) -> None:
         self.path, self.mode, self._target, self._raw = path, mode, target, target.raw
@@ -102,7 +104,7 @@ class NewFile(OneHdf5File, io.BufferedIOBase):
     @property
     def closed(self) -> bool:
         # A wrapper does not close a file that says it is closed, and would hide the error.
-        return self._has_ended and not self._owes_an_error
+        return self._has_ended and not (self._owes_an_error or self._is_a_sink)
 
     @property
     def _is_spoiled(self) -> bool:
@@ -136,6 +138,8 @@ class NewFile(OneHdf5File, io.BufferedIOBase):
     @Spoiling
     @_locked
     def write(self, data: Any) -> int:
+        if self._is_a_sink:
+            return memoryview(data).nbytes
         if self._has_ended:
             raise ValueError("write to closed file")
         try:
@@ -159,7 +163,8 @@ class NewFile(OneHdf5File, io.BufferedIOBase):
     @_locked
     def flush(self) -> None:
         self._error_at_flush = _pending_error()
-        self._drain()
+        if not self._is_a_sink:
+            self._drain()
 
     @Spoiling
     def _drain(self) -> None:
@@ -193,7 +198,7 @@ class NewFile(OneHdf5File, io.BufferedIOBase):
 
     def close(self) -> None:
         """Stores nothing during an exception, since a wrapper does not say whether it failed."""
-        error = _pending_error()
+        error, self._is_a_sink = _pending_error(), False
         if error is None:
             return self._commit()
         # A wrapper's `with` block flushes and closes, and must end with the exception that it has.
@@ -219,6 +224,7 @@ class NewFile(OneHdf5File, io.BufferedIOBase):
     def _dealloc_warn(self, wrapper: object) -> None:
         """A wrapper from `io` calls this when it is collected, just before it closes its file."""
         self.__del__()
+        self._is_a_sink = True
 
     def _write_all(self, data: bytes) -> None:
         try:
@@ -403,7 +409,11 @@ class _Compressed(io.RawIOBase):
 
     def discard(self, *, is_known: bool) -> None:
         self._file._give_up(is_known=is_known)
+        self._file._is_a_sink = True
         # A zip closes its member and then itself, and each fails to write its trailer.
         for _ in range(2):
             with suppress(ValueError, OSError):
                 self._codec.close()
+        # gzip leaves its buffer open if its `close` was interrupted, and Python 3.13 prints that.
+        with suppress(AttributeError, ValueError, OSError):
+            self._codec._buffer.close()

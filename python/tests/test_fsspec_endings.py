@@ -9,6 +9,7 @@ import itertools
 import lzma
 import os
 import resource
+import sys
 import zipfile
 from contextlib import contextmanager, nullcontext, suppress
 from types import SimpleNamespace
@@ -132,7 +133,13 @@ def test_a_collected_file_is_not_stored(case):
 
 
 @of_any_block
-def test_ctrl_c_at_any_step_doubles_and_loses_nothing(case, run):
+def test_ctrl_c_at_any_step_doubles_and_loses_nothing(case, run, monkeypatch):
+    if case.route == "url":
+        # That codec is fsspec's, and from Python 3.13 on gzip complains of its own interruption.
+        report = sys.unraisablehook
+        monkeypatch.setattr(
+            sys, "unraisablehook", lambda it: str(it.exc_value) == "lost gzip_file" or report(it)
+        )
     for step in itertools.count(1):
         case.path, written = f"{run}/{step}", 0
         try:
@@ -146,6 +153,7 @@ def test_ctrl_c_at_any_step_doubles_and_loses_nothing(case, run):
             assert case.stored() == LINE * written
         if not ctrl_c.came:
             break
+    gc.collect()
 
 
 @pytest.mark.parametrize("codec", ["gzip", "bz2", "xz", "zip"])

@@ -43,6 +43,11 @@ ON_DISK = re.compile(
 TIMED = re.compile(r"^rust/cli/(call_timeouts/|end_to_end/benchmarks::)")
 # A longer file of Python tests is run in parts, each with a cluster of its own.
 PYTHON_PART_S = 45
+# The tests that use fsspec, Zarr, h5py or cbor2 also run on the releases in .ci/python-BOUND.txt.
+BOUNDS = {"oldest": "python3.11", "newest": "python3.14"}
+OF_LIBRARIES = re.compile(
+    r"test_(analysis|array|block_endings|bounds|export|fsspec|guide|hdf5|nxmx|staging|whole_arrays)"
+)
 QUICK_SCENARIOS = "crashes", "one-old-voter"
 # The outside check's judge excuses `busy` on fewer cores.
 SCENARIO_CORES = 8
@@ -77,6 +82,11 @@ def builds() -> Iterator[Job]:
     yield build("sync", f"sync --file-system '{TARGET}'", "build/rust")
     # It would only wait for the lock on target/debug.
     yield build("wheel", "scripts/test-python --step wheel", "build/venv", "build/rust")
+    for bound, python in BOUNDS.items():
+        step = "scripts/test-python --step"
+        yield build(f"{bound}-venv", f"{step} bound {bound} {python}", "build/tools")
+        needs = f"build/{bound}-venv", "build/wheel"
+        yield build(f"{bound}-wheel", f"{step} bound_wheel {bound}", *needs)
     yield replace(build("release", "cargo build --release --locked -p chunkcast"), is_slow=True)
     old = f"""mkdir -p '{OLD}' && git archive {OLD_COMMIT} | tar x -C '{OLD}' && cd '{OLD}'
         cargo build --release --locked -p chunkcast --target-dir target"""
@@ -153,17 +163,25 @@ def python_parts(name: str) -> int:
 
 
 def python_tests() -> Iterator[Job]:
-    for file in sorted(Path("python/tests").glob("test_*.py")):
-        name = f"python/{file.stem}"
+    def jobs(name: str, pytest: str, files: list[Path]) -> Iterator[Job]:
         parts = python_parts(name)
         for part in range(1, parts + 1):
             yield Job(
                 f"{name}#{part}" if parts > 1 else name,
                 Kind.REAL,
-                ["pytest", "-pno:cacheprovider", "-rfEs", f"--part={part}/{parts}", file.resolve()],
+                [pytest, "-pno:cacheprovider", "-rfEs", f"--part={part}/{parts}", *files],
                 PACKAGE,
                 folder=Path("python"),
             )
+
+    files = sorted(Path("python/tests").resolve().glob("test_*.py"))
+    for file in files:
+        yield from jobs(f"python/{file.stem}", "pytest", [file])
+    of_libraries = [it for it in files if OF_LIBRARIES.match(it.name)]
+    for bound, python in BOUNDS.items():
+        pytest = str(TARGET / f"python/{bound}/bin/pytest")
+        for job in jobs(f"python/{bound}", pytest, of_libraries):
+            yield replace(job, needs=(*COMMAND, f"build/{bound}-wheel"), programs=(python,))
 
 
 def repro_cases() -> Iterator[Job]:
