@@ -56,4 +56,18 @@ Reading back stored files is paced in the same way. Comparing their digests alon
 
 ## Costs
 
-COSTS
+One run each, on three busy cores, with a debug build and three servers, so small differences are noise.
+
+| Seconds | 0.3.0 | Now |
+|---|---|---|
+| `upload_folder` of 2,000 files of 1 kB; again | 1.38; 1.63 | 1.63; 1.19 |
+| of 32 files of 4 MiB; again | 0.40; 0.48 | 0.50; 0.19 |
+| of 4 files of 64 MiB; again | 0.97; 1.32 | 1.05; 0.54 |
+| 300 calls of `fs.pipe` | 0.65 | 0.83 |
+| `open_master` with 3,000 mappings | 0.72 | 0.92 |
+
+`fs.copy` of an array reads it twice. The tests on the oldest and the newest libraries take about 170 s each, in parts, and two more environments.
+
+## Not done
+
+A plain put can still take a name in the midst of [a staging](../bugs/python/bug-refused-transaction-changes-an-array.md). Binding all names in one entry of the log was not attempted.

@@ -266,8 +266,14 @@ def test_other_ways_to_write_a_dataset_outside_a_block_leave_no_array(fs, run, u
     scan = xarray.Dataset({"counts": ("frame", [1, 2])}).chunk(frame=1)
     with pytest.raises(chunkcast.BadInput, match="fs.transaction"):
         scan.to_zarr("chunkcast://", group=f"{run}/a.zarr")
-    with pytest.raises(chunkcast.BadInput, match="client.staging"):
-        scan.to_zarr(f"simplecache://{run}/b.zarr::chunkcast")
+    for cached in (
+        f"simplecache::chunkcast://{run}/b.zarr",
+        f"simplecache://{run}/b.zarr::chunkcast",
+    ):
+        # An older fsspec takes the second for the root, where other tests have written.
+        if fsspec.url_to_fs(cached)[1]:
+            with pytest.raises(chunkcast.BadInput, match="client.staging"):
+                scan.to_zarr(cached)
     with pytest.raises(chunkcast.BadInput, match="fs.transaction"):
         scan.dump_to_store(xarray.backends.ZarrStore.open_group(url, mode="w"))
     assert fs.find(run) == []

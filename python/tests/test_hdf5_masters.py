@@ -121,8 +121,10 @@ def test_a_draft_gives_that_error_too(fs, run, tmp_path):
     write(tmp_path)
     with fs.transaction:
         fs.put(f"{tmp_path}/", run, recursive=True)
-        with h5py.File(fs.open(f"{run}/master.h5")) as h5, pytest.raises(chunkcast.BadInput):
-            h5["virtual"][:]
+        with h5py.File(fs.open(f"{run}/master.h5")) as h5:
+            with pytest.raises((chunkcast.BadInput, SystemError)) as raised:
+                h5["virtual"][:]
+    assert "open_master" in "".join(traceback.format_exception(raised.value))
 
 
 def test_a_file_object_with_no_links_can_be_opened_again(client, fs, run, tmp_path):
