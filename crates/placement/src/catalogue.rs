@@ -178,7 +178,8 @@ impl Catalogue {
             Fact::Begun { .. }
             | Fact::Decision(_)
             | Fact::Activated(_)
-            | Fact::RivalsGivenUp(_) => {}
+            | Fact::RivalsGivenUp(_)
+            | Fact::EvictedWhole { .. } => {}
             Fact::Shrunk => self.renew_electorate(),
         }
         if planted(Flaw::OrdersNeedNoMajority) && self.begun > 0 {

@@ -6,7 +6,7 @@ use chunkcast_wire::codec::{self, DecodeError};
 use chunkcast_wire::{
     Addr, Admission, Build, Chunk, ChunkId, Claims, Fact, Founding, GroupRequest, Location,
     LogPosition, Outcome, Quota, RecoveryStep, Registration, Retirable, Retirement, Run, ServerId,
-    Session, SignedDecision, Site, Version, VoterCertificate,
+    Session, SignedDecision, Site, Version, VoterCertificate, links_beside,
 };
 use serde::{Deserialize, Serialize};
 
@@ -201,7 +201,12 @@ impl Command {
     pub fn for_each_id(&self, mut visit: impl FnMut(&ChunkId)) {
         match self {
             Command::Claims(batch) | Command::ClaimsEvenIfDraining(batch) => {
-                batch.claims.iter().for_each(|claim| visit(&claim.chunk.id))
+                for claim in &batch.claims {
+                    visit(&claim.chunk.id);
+                    if claim.kind.is_report() {
+                        links_beside(&claim.chunk.id).iter().flatten().for_each(&mut visit);
+                    }
+                }
             }
             Command::Joined(joined) => joined.chunks().for_each(|it| visit(&it.0.id)),
             Command::Proven(chunk)

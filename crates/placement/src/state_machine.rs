@@ -1,6 +1,7 @@
 //! The rule itself.
 
 mod catalogue;
+mod chains;
 mod claims;
 mod copysets;
 mod counts;

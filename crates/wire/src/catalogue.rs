@@ -48,12 +48,15 @@ pub enum Fact {
     Decision(SignedDecision),
     /// An admin has raised the cluster's version.
     Activated(crate::Version),
-    /// `Listing`, of a server that [has no vote](Listing::is_relieved). This and the next two need version 2.
+    /// `Listing`, of a server that [has no vote](Listing::is_relieved). This and the later ones need version 2.
     Relieved(Listing),
     /// The count of this run's seal no longer proves that the run has all its chunks.
     Uncounted(Run),
     /// An operator is about to decide on these IDs, so no missing disk keeps their old marks waiting.
     RivalsGivenUp(Scope),
+    /// The next entry evicts this run, which has all its seal's count. So the archive has every chunk there
+    /// that the log with so many recoveries, or a later one, has marked.
+    EvictedWhole { run: Run, since: u16 },
 }
 
 impl From<Listing> for Fact {

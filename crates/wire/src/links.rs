@@ -15,6 +15,13 @@ pub fn links_before(id: &ChunkId) -> impl Iterator<Item = ChunkId> {
     (0..link).rev().take(MAX_GAP_LINKS).filter_map(name)
 }
 
+/// The links just before and after this one. Both are `None` for any other ID.
+pub fn links_beside(id: &ChunkId) -> [Option<ChunkId>; 2] {
+    let Some((chain, link)) = chain_and_link(id.as_str()) else { return [None, None] };
+    let name = |link| ChunkId::new(&format!("{chain}{link:0LINK_DIGITS$}")).ok();
+    [link.checked_sub(1).and_then(name), name(link + 1)]
+}
+
 /// The prefix of a link's chain, and its number there.
 pub fn chain_and_link(id: &str) -> Option<(&str, u32)> {
     let name = id.rsplit_once('/')?.1;

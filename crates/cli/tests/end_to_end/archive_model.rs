@@ -114,12 +114,7 @@ impl Model<'_> {
                 "{id}"
             );
         }
-        // A listing has the chunks that only an archive has. Followers get them at its eviction.
-        let known = block_on(client.list_known("run/", None)).unwrap().records;
-        let is_known = |id: &str| known.iter().any(|it| it.chunk.id.as_str() == id);
-        let mut followed = listed(&client, "run/");
-        followed.retain(|id| is_known(id) || !self.archived_only.contains_key(id));
-        self.readers.check(&client, &followed);
+        self.readers.check(&client, &listed(&client, "run/"));
         for which in RUNS.iter().flat_map(|run| PLACES.map(|place| format!("{run} {place}"))) {
             let text = self.lab.run(&format!("archived ls {which}")).text();
             let now = BTreeSet::from_iter(text.lines().map(String::from));

@@ -95,7 +95,7 @@ fn in_a_full_stop(lab: &Lab, change: impl Fn(&std::path::Path)) {
 }
 
 #[test]
-fn chunks_that_an_eviction_brings_back_are_followed_and_dealt() {
+fn chunks_that_only_an_archive_has_are_followed_and_dealt() {
     let lab = &Lab::up(NINE_SERVERS);
     let all = store(lab, (0..40).map(|n| format!("run/{n}")), 10);
     lab.run("archive run tape").ok();
@@ -105,9 +105,10 @@ fn chunks_that_an_eviction_brings_back_are_followed_and_dealt() {
     let left = BTreeSet::from_iter(held.iter().map(|it| it.chunk.id.to_string()));
     assert!(!left.contains("run/7") && listed(client, "run/").len() == all.len());
     let mut readers = Readers::new(client, "run/");
-    readers.check(client, &left);
+    let all = all.into_iter().map(|(id, _)| id).collect();
+    readers.check(client, &all);
     lab.run("evict run --yes --timeout 60").ok();
-    readers.check(client, &all.into_iter().map(|(id, _)| id).collect());
+    readers.check(client, &all);
 }
 
 #[test]

@@ -2,7 +2,8 @@
 //!
 //! The log keeps no record of an evicted chunk. So if its commit was lost in a `recover`, or is older than
 //! the feed, only the archive names it. The log says which runs may have such chunks, and the follower
-//! finds them exactly: they are in the run's listing, and not in its feed.
+//! finds them exactly: they are in the run's listing, and not in its feed. The same goes for an archived run of
+//! which an operator has given chunks up.
 
 use std::collections::HashSet;
 
@@ -80,7 +81,7 @@ impl RunSearch {
     }
 
     async fn list(&mut self, client: &Client) -> Result<Vec<Commit>, Error> {
-        let page = client.list_as_logged(&self.prefix, self.listed_to.clone()).await?;
+        let page = client.list(&self.prefix, self.listed_to.clone()).await?;
         self.listed_to = page.records.last().map(|it| it.chunk.id.clone());
         self.is_done = !page.more;
         let listed = page.records.into_iter().map(|it| Commit::unordered(it.chunk.id));

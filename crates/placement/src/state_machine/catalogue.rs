@@ -505,14 +505,19 @@ impl StateMachine {
                 records.inherit_group(name, founding.map(safe))
             }
             Fact::Decision(it) => {
-                self.on_decision(&it.decision, (self.catalogue.length(), entry.recoveries), notices)
+                self.on_decision(
+                    &it.decision,
+                    (self.catalogue.length(), entry.recoveries),
+                    notices,
+                );
+                self.deal_short_runs_again(&it.decision, records)
             }
             Fact::Activated(version) => self.versions.raise_to(*version),
             // A first catalogue has these before its activation, and only version 2 saves them.
             Fact::Relieved(_) => self.versions.raise_to(Version::SECOND),
             Fact::Uncounted(run) => self.on_uncounted(run, records)?,
             Fact::RivalsGivenUp(ids) => self.on_rivals_given_up(ids.borrowed(), entry.recoveries),
-            Fact::Listing(_) | Fact::Shrunk | Fact::Begun { .. } => {}
+            Fact::EvictedWhole { .. } | Fact::Listing(_) | Fact::Shrunk | Fact::Begun { .. } => {}
         }
         self.append_entry(&entry, records);
         Ok(())

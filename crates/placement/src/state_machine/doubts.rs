@@ -12,7 +12,7 @@ use std::sync::Arc;
 use chunkcast_wire::plant::{Flaw, planted};
 use chunkcast_wire::{
     Chunk, ChunkId, Decision, Digest, Doubt, Fact, Reach, RecoveryStage, Retirable, Run, RunStage,
-    Scope, ServerId, SignedDecision,
+    Scope, ServerId, SignedDecision, Version,
 };
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
@@ -24,10 +24,11 @@ use crate::store::last_id_in;
 use crate::totals::runs_of;
 use crate::{Notice, Records};
 
-/// With more, roots are merged into the folders around them.
-const MAX_ROOTS: usize = 1 << 17;
+/// With more, roots are merged into the folders around them. So many take about 150 MB of each voter's memory.
+const MAX_ROOTS: usize = 1 << 21;
+const MAX_ROOTS_OF_VERSION_1: usize = 1 << 17;
 /// With more of either, only decisions end the doubt about roots.
-const MAX_SHORT_RUNS: usize = 1 << 17;
+pub(super) const MAX_SHORT_RUNS: usize = 1 << 17;
 pub(super) const MAX_WITHHELD_IDS: usize = 1 << 16;
 pub(super) const MAX_COPIES_PER_WITHHELD_ID: usize = 32;
 /// A further decision is refused, unless it replaces one.
@@ -130,6 +131,7 @@ impl Doubts {
     pub(super) fn for_successor(
         self,
         (log, run_depth): (u16, u8),
+        version: Version,
         records: &impl Records,
     ) -> io::Result<Doubts> {
         let mut lists = Lists { run_depth, withheld: ScopeMap::default(), ..(*self.0).clone() };
@@ -138,14 +140,14 @@ impl Doubts {
         for (root, ()) in roots.iter() {
             // A root with records is found again below, at the new depth.
             if self.has_overflowed() || records.list(root.prefix, None, 1)?.0.is_empty() {
-                doubts.add_root(root);
+                doubts.add_root(root, version);
             }
         }
         while let (page, _) = records.list("", after.as_ref(), RECORDS_PER_SEARCH)?
             && let Some(last) = page.last().map(|it| &it.chunk.id)
         {
             for record in &page {
-                doubts.note_old(Scope::one(record.chunk.id.as_str()), log, records)?;
+                doubts.note_old(Scope::one(record.chunk.id.as_str()), (log, version), records)?;
             }
             let root = Some(doubts.root_of(last.as_str())).filter(|it| it.reach == Reach::Deep);
             after = match root.map(|it| Run::new(it.prefix)) {
@@ -157,10 +159,15 @@ impl Doubts {
         Ok(doubts)
     }
 
-    fn note_old(&mut self, ids: Scope<&str>, log: u16, records: &impl Records) -> io::Result<()> {
+    fn note_old(
+        &mut self,
+        ids: Scope<&str>,
+        (log, version): (u16, Version),
+        records: &impl Records,
+    ) -> io::Result<()> {
         let root = root_around(zarr_folder_of(ids).unwrap_or(ids), self.0.run_depth);
         if self.0.roots.get(root).is_none() && !self.is_settled(root, log, records)? {
-            self.add_root(root);
+            self.add_root(root, version);
         }
         Ok(())
     }
@@ -181,13 +188,14 @@ impl Doubts {
         self.0.roots.get(self.root_of(name)).is_some()
     }
 
-    pub(super) fn add_root(&mut self, root: Scope<&str>) {
+    pub(super) fn add_root(&mut self, root: Scope<&str>, version: Version) {
         if self.0.roots.get(root).is_some() {
             return;
         }
         let lists = self.change();
         lists.roots.insert(root, ());
-        while lists.roots.len() > MAX_ROOTS {
+        let most = if version >= Version::SECOND { MAX_ROOTS } else { MAX_ROOTS_OF_VERSION_1 };
+        while lists.roots.len() > most {
             lists.run_depth -= 1;
             for (root, ()) in std::mem::take(&mut lists.roots).iter() {
                 lists.roots.insert(root_around(root, lists.run_depth), ());
@@ -370,6 +378,20 @@ impl StateMachine {
         self.doubts.cover(ids, self.recoveries(), records)
     }
 
+    /// The count of recoveries of the log that has sealed a run around the name, if that has its count.
+    pub(super) fn whole_since(
+        &self,
+        name: &str,
+        records: &impl Records,
+    ) -> io::Result<Option<u16>> {
+        for run in runs_of(name) {
+            if shortfall(run, records)? == Some(0) {
+                return Ok(records.milestone(run)?.and_then(|it| it.seal).map(|it| it.recoveries));
+            }
+        }
+        Ok(None)
+    }
+
     /// Whether this order seals, archives or evicts a run that may lack a chunk.
     pub fn is_too_doubtful(&self, target: &Retirable, records: &impl Records) -> io::Result<bool> {
         Ok(target.stage() != RunStage::Retired && self.doubts(target.scope(), records)?)
@@ -394,7 +416,7 @@ impl StateMachine {
         }
         // Version 1 takes an ID that ends with a slash for a run.
         let ids = if self.runs_version_2() { ids } else { Scope::under(ids.prefix) };
-        self.doubts.note_old(ids, self.recoveries(), records)
+        self.doubts.note_old(ids, (self.recoveries(), self.active_version()), records)
     }
 
     /// Whether the ID's root has taken chunks and is not doubtful, so that it can lack none of an earlier log.
@@ -410,7 +432,7 @@ impl StateMachine {
 
     /// An earlier log may have committed chunks among these IDs.
     pub fn note_old_scopes(&mut self, scopes: &[Scope], records: &impl Records) -> io::Result<()> {
-        let log = self.recoveries();
+        let log = (self.recoveries(), self.active_version());
         scopes.iter().try_for_each(|ids| self.doubts.note_old(ids.borrowed(), log, records))
     }
 
@@ -449,7 +471,7 @@ impl StateMachine {
                         lists.short_runs.insert(ids, Shortfall { chunks, is_given_up });
                     } else {
                         lists.has_overflowed = true;
-                        self.doubts.add_root(ids);
+                        self.doubts.add_root(ids, self.active_version());
                     }
                 }
             }
@@ -478,6 +500,7 @@ impl StateMachine {
 
     /// Forgets the roots and withheld IDs in the scope. The holders of those IDs claim their copies again.
     pub(super) fn end_doubts(&mut self, ids: Scope<&str>, notices: &mut Vec<Notice>) {
+        self.version2.gaps.take_within(ids);
         if self.doubts.0.roots.within(ids).next().is_some() {
             self.doubts.change().roots.take_within(ids);
         }
@@ -520,8 +543,12 @@ impl StateMachine {
         let has_heard_enough = |log: &StateMachine| {
             log.has_heard_every_disk() || planted(Flaw::LostDisksEndDoubt) && log.takes_new_ids()
         };
-        if self.doubts.0.roots.len() > 0 && has_heard_enough(self) {
-            self.doubts.change().roots = ScopeMap::default();
+        let (roots, gaps) = (&self.doubts.0.roots, &self.version2.gaps);
+        let is_due = roots.len() != gaps.len() || roots.iter().any(|it| gaps.get(it.0).is_none());
+        if is_due && has_heard_enough(self) {
+            let mut with_gaps = ScopeMap::default();
+            gaps.iter().for_each(|(run, _)| with_gaps.insert(run, ()));
+            self.doubts.change().roots = with_gaps;
             let doubts = self.doubts.clone();
             self.demand_unmarked_copies(&doubts.0.withheld, notices);
         }
@@ -557,7 +584,15 @@ impl StateMachine {
             let number = self.append(Fact::Decision(signed), records);
             self.keep_withheld_copies(decision.scope.borrowed());
             self.on_decision(&decision, (number, self.recoveries()), notices);
+            self.deal_short_runs_again(&decision, records);
         }
+    }
+
+    /// What only the archives of these runs have is in no order, and so lies before every group's start.
+    pub(super) fn deal_short_runs_again(&self, decision: &Decision, records: &mut impl Records) {
+        let short = self.doubts.short_runs(decision.scope.borrowed());
+        let short = short.take_while(|_| self.runs_version_2());
+        short.filter_map(|it| Run::new(it).ok()).for_each(|run| records.deal_again(&run));
     }
 
     /// Whether this is the newest decision on its scope, and was taken in this log.
@@ -587,7 +622,7 @@ impl StateMachine {
         } else if let root = self.doubts.root_of(ids.prefix)
             && root.contains(ids)
         {
-            self.doubts.add_root(root);
+            self.doubts.add_root(root, self.active_version());
         }
     }
 }

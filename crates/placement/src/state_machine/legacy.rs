@@ -37,7 +37,7 @@ impl StateMachine {
             self.on_decision(&decision, (0, self.recoveries()), &mut Vec::new());
         } else {
             self.doubts = Doubts::with_run_depth(0);
-            self.doubts.add_root(all);
+            self.doubts.add_root(all, self.active_version());
         }
     }
 }

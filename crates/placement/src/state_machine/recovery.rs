@@ -95,7 +95,7 @@ impl StateMachine {
             first_cursor: founding.first_cursor(),
             ..Opening::default()
         };
-        let retirements = self.retirements();
+        let (retirements, version) = (self.retirements(), self.active_version());
         // Each field is named, so that a new one cannot be dropped by omission.
         let StateMachine {
             counters: Counters { chunks, bytes, .. },
@@ -146,7 +146,7 @@ impl StateMachine {
             adoptions: Adoptions { newest: opening.first_cursor, ..Adoptions::default() },
             opening: Some(opening),
             edition: Edition::FreesNoName,
-            doubts: doubts.for_successor((founding.recoveries, run_depth), records)?,
+            doubts: doubts.for_successor((founding.recoveries, run_depth), version, records)?,
             sites,
             quotas,
             versions: versions.for_successor(),

@@ -146,6 +146,7 @@ impl StateMachine {
         let copy = (claim.holder.server, claim.content);
         match trace {
             Trace::Marked(_) | Trace::Superseded => {
+                self.count_gaps_beside(&id, records)?;
                 self.adopt((id, gap), claim, kind, records, notices)
             }
             _ if gap.is_some() => Ok(Outcome::Withheld),
@@ -160,6 +161,7 @@ impl StateMachine {
                 Ok(Outcome::GivenUp)
             }
             _ => {
+                self.count_gaps_beside(&id, records)?;
                 self.doubts.withhold(&id, copy);
                 self.expire_overtaken_claims(&id, notices);
                 self.on_withheld_claim(id, claim, kind, records, notices)

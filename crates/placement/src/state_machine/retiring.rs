@@ -131,6 +131,14 @@ impl StateMachine {
             let outer = &target.name()[..target.name().len() - 1];
             self.void_counts_around(outer, |_| true, records)?;
         }
+        if self.runs_version_2()
+            && recoveries > 0
+            && let Some(archive) = target.archive().filter(|_| target.stage().is_freed())
+            && !records.has_reached(retirement)?
+            && let Some(since) = self.whole_since(target.name(), records)?
+        {
+            self.append(Fact::EvictedWhole { run: archive.run.clone(), since }, records);
+        }
         let chunks = match self.catalogue.begun() {
             Some(_) if retirement.target.is_valid() => count_for(retirement, records)?,
             _ => None,

@@ -57,10 +57,20 @@ impl RecordStore {
         newest
     }
 
-    /// The next evicted run within or around `prefix` that lies in no other.
-    pub fn evicted_run(&self, prefix: &str, after: Option<&Run>) -> io::Result<Option<EvictedRun>> {
-        let next = self.evicted_after(prefix, after.map(last_id_in).as_ref())?;
-        Ok(next.map(|it| to_search(it, self.first_ordered())))
+    /// The next evicted run within or around `prefix` that lies in no other. The `short` archives, which have
+    /// chunks that the log has lost, count too. Each comes after the evicted runs within it.
+    pub fn evicted_run(
+        &self,
+        prefix: &str,
+        after: Option<&Run>,
+        short: Vec<Archived>,
+    ) -> io::Result<Option<EvictedRun>> {
+        let after = after.map(last_id_in);
+        let short = short.into_iter().filter(|it| Some(last_id_in(&it.run)) > after);
+        // Its run may have gained chunks too, so no count tells a follower that it has all.
+        let short = short.map(|it| Archived { chunks: u64::MAX, ..it });
+        let all = self.evicted_after(prefix, after.as_ref())?.into_iter().chain(short);
+        Ok(all.min_by_key(|it| last_id_in(&it.run)).map(|it| to_search(it, self.first_ordered())))
     }
 
     /// The first evicted run that may have an ID with this prefix that sorts after `after`.

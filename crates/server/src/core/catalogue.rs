@@ -8,7 +8,7 @@ use std::time::Duration;
 use chunkcast_wire::timeouts::REPEAT_CATALOGUE_REQUEST;
 use chunkcast_wire::{
     CatalogueEntry, CatalogueNews, CatalogueSynced, DiskCatalogue, Founding, ListedDisk, Message,
-    NetOut, Request, Session, StreamId, Time,
+    NetOut, Request, RunStage, Session, StreamId, Time,
 };
 
 use super::ServerCore;
@@ -105,6 +105,10 @@ impl ServerCore {
         } else {
             link.to_obey = Asking::default();
             page.truncate(usize::try_from(news.firm.saturating_sub(first)).unwrap_or(usize::MAX));
+            let targets = page.iter().filter_map(|it| it.fact.order()).map(|it| &it.target);
+            targets
+                .filter(|it| it.stage() == RunStage::Retired)
+                .for_each(|it| self.disks.on_retired(it));
             self.custody.retirements.on_page(first, page);
         }
     }

@@ -3,12 +3,12 @@
 mod forecast;
 mod ranking;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use chunkcast_store::{Done, Failure, Job};
 use chunkcast_wire::{
-    Chunk, ChunkId, DiskClass, DiskNumber, MAX_DISKS, Mark, SerialMap, Space, Time,
+    Chunk, ChunkId, DiskClass, DiskNumber, MAX_DISKS, Mark, Retirable, SerialMap, Space, Time,
 };
 use smallvec::SmallVec;
 
@@ -28,6 +28,7 @@ const HINTS: usize = 1 << 16;
 /// Besides the disk that has it now, so many of a chunk's first disks are told to free an earlier write of it.
 const LIKELY_DISKS: usize = 3;
 const COMPLAINT_PAUSE: Duration = Duration::from_secs(10);
+const MAX_RETIRED_NAMES: usize = 1 << 16;
 
 /// Each disk is a store of its own, and knows nothing of the others.
 ///
@@ -41,6 +42,8 @@ pub struct DiskSet {
     disks: BTreeMap<DiskNumber, DiskHealth>,
     /// The dropped disks that still answer.
     read_only: BTreeMap<DiskNumber, DiskHealth>,
+    /// The names of what is retired, and may still lie on those.
+    retired: BTreeSet<String>,
     /// By the disk's number.
     forecasts: Vec<Forecast>,
     /// By the hash of an ID, the disk that was last given such a chunk. An ID alone ranks no disks, and
@@ -97,6 +100,7 @@ impl DiskSet {
         DiskSet {
             disks: disks.map(|disk| (disk, DiskHealth::default())).collect(),
             read_only: BTreeMap::new(),
+            retired: BTreeSet::new(),
             forecasts: Vec::from_iter((0..MAX_DISKS).map(|_| Forecast::default())),
             hints: vec![0; HINTS],
             now: Time::ZERO,
@@ -144,6 +148,27 @@ impl DiskSet {
             health.on_failure(&Failure::Failed("its file system is read-only".into()));
         }
         self.drop_broken();
+    }
+
+    /// A read-only disk cannot free what is retired, so it is no longer asked for that.
+    pub fn on_retired(&mut self, target: &Retirable) {
+        if !self.read_only.is_empty() {
+            self.retired.insert(target.name().into());
+        }
+        if self.retired.len() > MAX_RETIRED_NAMES {
+            tracing::error!("too much has been retired since a disk failed; it is no longer read");
+            self.read_only.clear();
+            self.retired.clear();
+        }
+    }
+
+    fn reads_retired(&self, job: &Job) -> bool {
+        let (Job::Lookup(id) | Job::Read(Chunk { id, .. }) | Job::ReadSlice(Chunk { id, .. }, _)) =
+            job
+        else {
+            return false;
+        };
+        Retirable::names_covering(id.as_str()).any(|it| self.retired.contains(it))
     }
 
     pub fn is_broken(&self) -> bool {
@@ -235,7 +260,7 @@ impl DiskSet {
             untried
                 .retain(|disk| !self.abandoned.values().any(|it| it.0 == *disk && it.1 == *chunk));
         }
-        if is_read(&job) {
+        if is_read(&job) && !self.read_only.is_empty() && !self.reads_retired(&job) {
             untried.insert_many(0, self.read_only.keys().copied());
         }
         let at_once = matches!(

@@ -19,7 +19,8 @@ use std::collections::{BTreeMap, VecDeque};
 use chunkcast_store::{Copy, Job};
 use chunkcast_wire::timeouts::REPEAT_CATALOGUE_REQUEST;
 use chunkcast_wire::{
-    CatalogueEntry, Chunk, ChunkId, Digest, Founding, Retirable, RetirementVerifier, Time,
+    CatalogueEntry, Chunk, ChunkId, Digest, Fact, Founding, Retirable, RetirementVerifier, Run,
+    Time,
 };
 
 use self::sifting::{Sifted, Sifting};
@@ -50,6 +51,8 @@ pub struct Retirements {
     unverified: BTreeMap<Retirable, (u64, u64)>,
     /// The first that a full disk may not have taken on yet. The saved cursor stays there too.
     refused_from: Option<u64>,
+    /// The last [`Fact::EvictedWhole`], with its number.
+    whole: Option<(u64, Run, u16)>,
 }
 
 /// For the first retirement of the page.
@@ -74,6 +77,7 @@ impl Retirements {
             sifting: None,
             unverified: BTreeMap::new(),
             refused_from: None,
+            whole: None,
         }
     }
 
@@ -107,7 +111,12 @@ impl Retirements {
     /// No copy is left under any order below this number.
     pub fn swept(&self) -> u64 {
         let unverified = self.unverified.values().map(|&(number, _)| number);
-        unverified.chain(self.refused_from).fold(self.next, u64::min)
+        unverified.chain(self.refused_from).fold(self.resume_at(), u64::min)
+    }
+
+    /// Where a restart must begin to carry out the first order of the page.
+    fn resume_at(&self) -> u64 {
+        self.whole.as_ref().map(|it| it.0).filter(|it| it + 1 == self.next).unwrap_or(self.next)
     }
 
     /// The entries are firm.
@@ -129,7 +138,7 @@ impl Retirements {
             && purge.takes_more()
             && !chunks.iter().any(|chunk| copies.in_progress(chunk))
         {
-            self.refused_from.get_or_insert(self.next);
+            self.refused_from.get_or_insert(self.resume_at());
             match self.sifting {
                 Some(_) => self.step = Step::New,
                 None => self.advance(),
@@ -139,7 +148,10 @@ impl Retirements {
         let frees_nothing = |it: &mut CatalogueEntry| {
             it.fact.order().is_none_or(|it| !it.target.stage().is_freed())
         };
-        while self.page.pop_front_if(frees_nothing).is_some() {
+        while let Some(entry) = self.page.pop_front_if(frees_nothing) {
+            if let Fact::EvictedWhole { run, since } = entry.fact {
+                self.whole = Some((self.next, run, since));
+            }
             self.next += 1;
         }
         if let (Step::New, Some(retirement)) =
@@ -197,7 +209,9 @@ impl Retirements {
             }
             Retirable::Step(ref eviction) if self.log.recoveries > 0 => {
                 let log = target.comparison().map_or(self.log, |it| it.log);
-                self.sifting = Some(Sifting::new(eviction.run().clone(), log));
+                let whole = self.whole.as_ref().filter(|it| it.1 == *eviction.run());
+                self.sifting =
+                    Some(Sifting::new(eviction.run().clone(), log, whole.map(|it| it.2)));
                 Step::New
             }
             Retirable::Step(eviction) => {
@@ -234,7 +248,8 @@ impl Retirements {
 
     fn count_kept(&mut self, target: Retirable, copies: u64) {
         if self.unverified.len() < MAX_UNVERIFIED {
-            self.unverified.entry(target).or_insert((self.next, copies));
+            let number = self.resume_at();
+            self.unverified.entry(target).or_insert((number, copies));
         }
     }
 

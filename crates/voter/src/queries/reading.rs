@@ -323,7 +323,9 @@ fn look_up(
             }
         }
         Request::EvictedRun { prefix, after } if knowledge.knows_every_commit => {
-            Reply::EvictedRun(records.evicted_run(prefix, after.as_ref())?)
+            let from = after.as_ref().map_or("", Run::prefix);
+            let short = archives_of_short_runs(knowledge, records, prefix, from)?;
+            Reply::EvictedRun(records.evicted_run(prefix, after.as_ref(), short)?)
         }
         Request::Damaged { prefix, after } => {
             *cost += page_limit(u32::MAX);

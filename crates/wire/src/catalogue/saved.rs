@@ -125,7 +125,9 @@ impl SavedCatalogue {
                 Fact::Group(name, _) => {
                     !groups.insert(name) || is_covered(name.run.prefix(), &retired)
                 }
-                Fact::Uncounted(run) => is_covered(run.prefix(), &retired),
+                Fact::Uncounted(run) | Fact::EvictedWhole { run, .. } => {
+                    is_covered(run.prefix(), &retired)
+                }
                 // A count may be owed to a seal around the run that covers it.
                 Fact::Order { order, chunks: Some(_) } if order.target.stage().is_freed() => false,
                 Fact::Order { order, .. } => {

@@ -14,7 +14,7 @@ use rand::Rng;
 
 use super::calls::{Asked, Calls, TIMEOUT};
 use super::judge::{Cause, Excuse, Fact, Log, Told};
-use super::{NEAR, Story, one_of};
+use super::{FIRST_SEED_WITH_UPKEEP, NEAR, Story, one_of};
 use crate::machine::{CLUSTER, seed_map};
 
 /// The operator kills a `recover` that takes longer.
@@ -225,6 +225,12 @@ impl Story {
                 }
                 Effect::Note(note) => {
                     self.say(format_args!("recover says: {note}"));
+                    // It has come back in another place, or with another index.
+                    if let Some((server, _)) = note.split_once(" has a disk that is lost for ever")
+                        && self.world.workload.seed >= FIRST_SEED_WITH_UPKEEP
+                    {
+                        self.barred.extend(server.parse::<Loss>());
+                    }
                     continue;
                 }
                 // A firewall refuses connections in a silent server's name, so a cut passes for a stop.

@@ -31,6 +31,10 @@ impl<V> ScopeMap<V> {
         self.0[scope.reach as usize].insert(scope.prefix.into(), value);
     }
 
+    pub fn remove(&mut self, scope: Scope<&str>) {
+        self.0[scope.reach as usize].remove(scope.prefix);
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = (Scope<&str>, &V)> {
         self.starting_with("")
     }

@@ -497,13 +497,19 @@ fn only_a_doubtful_id_is_filled_with_an_empty_chunk() {
 
 #[test]
 fn too_many_roots_are_merged_into_wider_ones() {
-    let mut doubts = super::Doubts::with_run_depth(2);
-    (0..=super::MAX_ROOTS).for_each(|n| doubts.add_root(Scope::under(&format!("beam/{n}/"))));
+    let with_many = |version| {
+        let mut doubts = super::Doubts::with_run_depth(2);
+        let runs = (0..=super::MAX_ROOTS_OF_VERSION_1).map(|n| format!("beam/{n}/"));
+        runs.for_each(|it| doubts.add_root(Scope::under(&it), version));
+        doubts
+    };
+    let doubts = with_many(Version::FIRST);
     assert!(
         doubts.count() == 1
             && doubts.has_root_of("beam/new/0")
             && !doubts.has_root_of("other/new/0")
     );
+    assert!(!with_many(Version::SECOND).has_root_of("beam/new/0"));
 }
 
 #[test]

@@ -2,10 +2,11 @@
 //!
 //! An archive was compared with the records of one log. A server or a disk that was away may hold the
 //! last copy of a chunk that this log never heard of. Each log marks the copies that it knows with
-//! generations of its own, so only those with that log's mark are freed.
+//! generations of its own, so only those with that log's mark are freed, and those that a seal's count
+//! vouches for.
 
 use chunkcast_store::{Copy, Job};
-use chunkcast_wire::{Chunk, Digest, Founding, Run};
+use chunkcast_wire::{Chunk, Digest, Founding, Placement, Run};
 
 use crate::core::copies::Copies;
 
@@ -19,6 +20,8 @@ const UNSPREAD_GENERATIONS: u32 = 64;
 pub struct Sifting {
     run: Run,
     log: Founding,
+    /// See [`Fact::EvictedWhole`](chunkcast_wire::Fact).
+    whole_since: Option<u16>,
     after: Option<Chunk>,
     /// How many marked copies stay, once the second walk has begun. [`Copies`] counts the unmarked.
     kept: Option<u64>,
@@ -38,8 +41,14 @@ fn is_of(log: Founding, generation: u32) -> bool {
 }
 
 impl Sifting {
-    pub fn new(run: Run, log: Founding) -> Sifting {
-        Sifting { run, log, after: None, kept: None }
+    pub fn new(run: Run, log: Founding, whole_since: Option<u16>) -> Sifting {
+        Sifting { run, log, whole_since, after: None, kept: None }
+    }
+
+    /// A later log than the one that compared the archive may have adopted more.
+    fn is_counted(&self, mark: Placement) -> bool {
+        let counted = self.whole_since.map(|since| since..self.log.recoveries);
+        mark != Placement::SUPERSEDED && counted.is_some_and(|it| it.contains(&mark.recoveries()))
     }
 
     pub fn job(&self) -> Job {
@@ -57,7 +66,7 @@ impl Sifting {
             let in_memory =
                 copies.unnoted_record(&copy.chunk.id).filter(|it| it.chunk == copy.chunk);
             let mark = in_memory.map(|it| it.placement).or(copy.noted);
-            mark.is_some_and(|it| is_of(self.log, it.generation))
+            mark.is_some_and(|it| is_of(self.log, it.generation) || self.is_counted(it))
         });
         let Some(kept) = &mut self.kept else {
             if !others.is_empty() {

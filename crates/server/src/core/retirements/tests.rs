@@ -1,5 +1,5 @@
 use chunkcast_store::Done;
-use chunkcast_wire::{Archived, ClusterId, Comparison, Fact, Placement, RunStep, SimulatedAdmin};
+use chunkcast_wire::{Archived, ClusterId, Comparison, Placement, RunStep, SimulatedAdmin};
 
 use super::*;
 use crate::core::tests::{chunk, placement};
@@ -10,6 +10,10 @@ const SECOND: Founding = Founding { recoveries: 1, nonce: 900, ..FIRST };
 /// A server of the second log has a copy with each of these marks, and carries out an eviction that was
 /// compared in `log`. Gives the copies that are left, and how many it counts.
 fn evict(marks: &[Founding], log: Founding) -> (Vec<Chunk>, u64) {
+    evict_whole(marks, log, None)
+}
+
+fn evict_whole(marks: &[Founding], log: Founding, since: Option<u16>) -> (Vec<Chunk>, u64) {
     let mark = |it: &Founding| Placement { generation: it.first_generation() + 1, ..placement() };
     let mut disk =
         BTreeMap::from_iter(marks.iter().enumerate().map(|(n, it)| (chunk(n), mark(it))));
@@ -33,7 +37,9 @@ fn evict(marks: &[Founding], log: Founding) -> (Vec<Chunk>, u64) {
     bindings.bind(SECOND);
     let mut retirements = Retirements::new(SimulatedAdmin.verifier(ClusterId(1)), 0);
     let fact = Fact::Order { order: SimulatedAdmin.retire(ClusterId(1), target), chunks: None };
-    retirements.page.push_back(CatalogueEntry { recoveries: log.recoveries, fact });
+    let whole = since.map(|since| Fact::EvictedWhole { run: "run".parse().unwrap(), since });
+    let facts = whole.into_iter().chain([fact]);
+    retirements.page.extend(facts.map(|fact| CatalogueEntry { recoveries: log.recoveries, fact }));
     while !retirements.is_idle() {
         purge.poll(copies, jobs);
         retirements.poll(Time::ZERO, &bindings, purge, copies, jobs);
@@ -70,4 +76,10 @@ fn an_eviction_frees_only_the_copies_that_its_own_log_has_marked() {
     let mut with_late_disk = [SECOND; 3000];
     with_late_disk[999] = FIRST;
     assert_eq!(evict(&with_late_disk, SECOND), (vec![chunk(999)], 1));
+}
+
+#[test]
+fn an_eviction_frees_older_marks_only_if_a_seal_that_is_as_old_has_counted_them() {
+    assert_eq!(evict_whole(&[FIRST, SECOND], SECOND, Some(0)), (vec![], 0));
+    assert_eq!(evict_whole(&[FIRST, SECOND], SECOND, Some(1)), (vec![chunk(0)], 1));
 }

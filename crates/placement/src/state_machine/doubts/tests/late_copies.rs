@@ -199,3 +199,17 @@ fn a_folders_marker_casts_no_doubt_on_the_runs_in_it() {
         assert!(log.denies("mx/run8/0") && !log.denies("mx/run7/1"));
     }
 }
+
+#[test]
+fn a_pack_behind_a_free_name_keeps_its_series_doubtful_although_every_disk_has_reported() {
+    let link = |run, link: u32| format!("beam/{run}/series.pack.{:015}.000.{link:06}", 0);
+    let mut log = Log::with(&[]).succeed(ALL, 1, false);
+    for (run, number) in [("whole", 2), ("broken", 2), ("whole", 0), ("broken", 0), ("whole", 1)] {
+        log.report_marked(0, &[&link(run, number)]);
+    }
+    log.finish_reports(ALL);
+    assert_eq!(log.doubts(), ["beam/broken/"]);
+    log.step(RecoveryStep::FillGaps(vec![link("broken", 1).parse().unwrap()]));
+    log.decide("beam/", false);
+    assert!(log.has(&link("broken", 1), "") && log.doubts().is_empty());
+}

@@ -1,0 +1,47 @@
+//! Gaps in the chains of series.
+//!
+//! The first free name ends a chain. So a reported pack behind one shows that another is lost, even if every
+//! disk has reported, as when its holders have gone back unnoticed. Its run stays doubtful until a decision
+//! fills the gap. Packs are reported in any order, so the gaps are only counted.
+
+use std::io;
+
+use chunkcast_wire::{ChunkId, Run, RunStage, Scope, links_beside};
+
+use super::StateMachine;
+use super::doubts::MAX_SHORT_RUNS;
+use crate::Records;
+
+impl StateMachine {
+    /// Call before a reported copy makes a record of this ID, or withholds it.
+    pub(super) fn count_gaps_beside(
+        &mut self,
+        id: &ChunkId,
+        records: &mut impl Records,
+    ) -> io::Result<()> {
+        let [before, Some(after)] = links_beside(id) else { return Ok(()) };
+        // A seal's count tells more, and the gaps of an earlier release's writer are no loss.
+        if !self.runs_version_2()
+            || self.doubts.unmarked_copies(id).is_some()
+            || records.stage(id.as_str())? != RunStage::Open
+            || self.doubts.is_settled(Scope::one(id.as_str()), self.recoveries(), records)?
+        {
+            return Ok(());
+        }
+        let mut is_known = |link: &ChunkId| -> io::Result<bool> {
+            Ok(self.doubts.unmarked_copies(link).is_some() || records.get(link)?.is_some())
+        };
+        let opens_one = !before.as_ref().map_or(Ok(true), &mut is_known)?;
+        let change = i32::from(opens_one) - i32::from(is_known(&after)?);
+        let Some(run) = Run::around(id).filter(|_| change != 0) else { return Ok(()) };
+        let (run, gaps) = (Scope::under(run.prefix()), &mut self.version2.gaps);
+        match gaps.get(run).copied().unwrap_or(0).saturating_add_signed(change) {
+            0 => gaps.remove(run),
+            count if gaps.len() < MAX_SHORT_RUNS || gaps.get(run).is_some() => {
+                gaps.insert(run, count)
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+}
