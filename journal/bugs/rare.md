@@ -45,7 +45,6 @@ None of these loses data or gives wrong bytes. [The known issues](../../docs/ref
 |---|---|
 | With `copysets` on, three stopped voters' folders had a [`chown` or `chmod`](consensus/bug-chown-passes-for-a-copy.md), their machines restart, and any server stays off. † | Start it, or run `chunkcast resume`. |
 | Three voters were resumed from snapshots and made other commits, and [all five lose power](consensus/bug-two-histories-elect-nobody.md) before the other two are replaced. No leader is elected. Writes say `no-majority`, and `status` says `log-went-back`. | Run `recover`. |
-| A `recover` with no majority gives up one disk of a server whose disks the catalogue has not named yet, as just after it joined. [Its other disks are barred too](../runs/last-seeds.md#giving-up-one-disk-bars-its-neighbour), with no warning, and the new log waits for that server. † | Copy their chunks out with `salvage`, empty them, and repeat `recover`. |
 | During `recover`, [fewer than three servers have room](recovery/bug-full-disks-leave-too-few-voters.md) for a voter. | Free some space on the full ones. Do not declare them lost. |
 
 ## Tests
