@@ -45,6 +45,7 @@ pub struct Verdict {
     #[serde(skip)]
     pub is_inherited: bool,
     /// A time after which this receiver got its first message of the series from the detector.
+    /// There is none while the series runs, since peers that were told of it would leave.
     #[serde(skip)]
     pub came_after: Option<Time>,
 }

@@ -100,8 +100,8 @@ impl Watched {
     }
 
     /// Adds what only this receiver knows to what the cluster holds.
-    fn verdict_on(&self, Found { mut verdict, has_ended, .. }: Found) -> Verdict {
-        verdict.came_after = self.came_after;
+    fn verdict_on(&self, Found { mut verdict, has_ended, .. }: Found, is_over: bool) -> Verdict {
+        verdict.came_after = self.came_after.filter(|_| is_over);
         verdict.diverted |= self.is_diverted;
         verdict.complete &= !verdict.diverted;
         verdict.is_inherited =
@@ -235,7 +235,7 @@ impl Watch {
         let is_lone_end = after_v1(&due.series).is_some()
             && found.as_ref().is_some_and(|it| it.has_ended && it.is_bare())
             && !due.has_pending;
-        let found = found.map(|it| watched.verdict_on(it));
+        let found = found.map(|it| watched.verdict_on(it, is_over));
         if watched.last_found != found {
             (watched.changed_at, watched.last_found) = (now, found.clone());
         }
