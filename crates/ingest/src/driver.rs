@@ -284,7 +284,7 @@ impl Driver {
         let driver = self.clone();
         let sweep = move |spool: &Spool| {
             match spool.sweep()? {
-                left if left.own.is_empty() => lock(&driver.foreign).add(left.foreign),
+                left if left.own.is_empty() => driver.follow_foreign(left.foreign),
                 left => driver.inherit(driver.disk.spool.get().expect("it is open"), left),
             }
             Ok(())
@@ -300,7 +300,7 @@ impl Driver {
     fn inherit(self: &Arc<Self>, spool: &Arc<Spool>, left: Left) {
         let inheritance = spool.adopt(&left);
         let count = inheritance.files.len();
-        lock(&self.foreign).add(left.foreign);
+        self.follow_foreign(left.foreign);
         // Both happen at once, so that the spool never looks open and empty.
         self.change(|cores, now| {
             self.disk.spool.get_or_init(|| spool.clone());

@@ -59,9 +59,15 @@ enum Outcome {
 }
 
 impl Foreign {
-    pub fn add(&mut self, paths: Vec<PathBuf>) {
+    /// Takes all that other runs have left by now, and returns how many of those it can never send.
+    pub fn follow(&mut self, paths: Vec<PathBuf>) -> u64 {
+        let paths = BTreeSet::from_iter(paths);
+        // Their own receiver has taken the others.
+        self.refused.retain(|it| paths.contains(it));
+        self.finished.retain(|it| paths.contains(it));
         let is_new = |it: &PathBuf| !self.refused.contains(it) && !self.finished.contains(it);
         self.waiting.extend(paths.into_iter().filter(is_new));
+        self.refused.len() as u64
     }
 
     pub fn is_sending(&self) -> bool {
@@ -76,6 +82,11 @@ impl Foreign {
 }
 
 impl Driver {
+    pub fn follow_foreign(&self, paths: Vec<PathBuf>) {
+        let refused = lock(&self.foreign).follow(paths);
+        self.cores().counts().foreign = refused;
+    }
+
     pub async fn keep_sending_foreign(self: Arc<Self>) {
         loop {
             let paths = Vec::from_iter(lock(&self.foreign).waiting.iter().cloned());

@@ -41,7 +41,7 @@ pub struct Verdict {
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub unchecked: bool,
     /// It is given on behalf of an earlier receiver: no message of the series has come to this one
-    /// from the detector, nor has this one finished the series from the spool.
+    /// from the detector, nor has this one finished the series from the spool that it began with.
     #[serde(skip)]
     pub is_inherited: bool,
     /// A time after which this receiver got its first message of the series from the detector.

@@ -325,9 +325,13 @@ impl Cores {
 
     /// The spool is open, or has moved to another disk.
     pub fn inherit_spool(&mut self, now: Time, left: Inheritance) {
-        self.custody.is_spool_open = true;
+        let is_first = !std::mem::replace(&mut self.custody.is_spool_open, true);
+        self.watch.has_taken_over |= !is_first;
         for series in left.noted_series {
             if self.inherit(now, &series) {
+                if is_first {
+                    self.watch.note_in_first_spool(&series);
+                }
                 self.notes.found_in_spool(&series);
             }
         }

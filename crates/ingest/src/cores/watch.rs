@@ -30,6 +30,8 @@ pub struct Watch {
     messages: u64,
     /// The message with which the detector last began a series, even one that is no longer watched.
     last_begun: Option<u64>,
+    /// The spool has gained files since it was opened, which may be of another detector's receiver.
+    pub has_taken_over: bool,
 }
 
 /// How a receiver knows of a series, from the least direct way to the most.
@@ -46,6 +48,7 @@ pub enum Source {
 #[derive(Default)]
 struct Watched {
     source: Source,
+    was_in_first_spool: bool,
     /// The messages that are neither acknowledged nor given up.
     pending: u64,
     last_message: u64,
@@ -100,12 +103,18 @@ impl Watched {
     }
 
     /// Adds what only this receiver knows to what the cluster holds.
-    fn verdict_on(&self, Found { mut verdict, has_ended, .. }: Found, is_over: bool) -> Verdict {
+    fn verdict_on(
+        &self,
+        Found { mut verdict, has_ended, .. }: Found,
+        is_over: bool,
+        has_taken_over: bool,
+    ) -> Verdict {
         verdict.came_after = self.came_after.filter(|_| is_over);
         verdict.diverted |= self.is_diverted;
         verdict.complete &= !verdict.diverted;
+        let is_own = has_ended && (self.was_in_first_spool || !has_taken_over);
         verdict.is_inherited =
-            self.source <= Source::Note || (self.source == Source::Spool && !has_ended);
+            self.source <= Source::Note || (self.source == Source::Spool && !is_own);
         // Evicting or retiring an incomplete series is no news about it.
         let stands = |it: &Verdict| !it.complete && verdict.unchecked && !verdict.diverted;
         self.last_reported.clone().filter(stands).unwrap_or(verdict)
@@ -130,6 +139,10 @@ impl Watch {
 
     pub fn inherit(&mut self, now: Time, series: &str, source: Source) {
         self.watch(now, series, source).is_handed_down = source != Source::Foreign;
+    }
+
+    pub fn note_in_first_spool(&mut self, series: &str) {
+        self.all.get_mut(series).into_iter().for_each(|it| it.was_in_first_spool = true);
     }
 
     pub fn note_arrival(&mut self, series: &str, came_after: Time) {
@@ -235,7 +248,7 @@ impl Watch {
         let is_lone_end = after_v1(&due.series).is_some()
             && found.as_ref().is_some_and(|it| it.has_ended && it.is_bare())
             && !due.has_pending;
-        let found = found.map(|it| watched.verdict_on(it, is_over));
+        let found = found.map(|it| watched.verdict_on(it, is_over, self.has_taken_over));
         if watched.last_found != found {
             (watched.changed_at, watched.last_found) = (now, found.clone());
         }
