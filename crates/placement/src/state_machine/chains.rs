@@ -9,7 +9,7 @@ use std::io;
 use chunkcast_wire::{ChunkId, Run, RunStage, Scope, links_beside};
 
 use super::StateMachine;
-use super::doubts::MAX_SHORT_RUNS;
+use super::doubts::{MAX_SHORT_RUNS, lies_in_whole_run};
 use crate::Records;
 
 impl StateMachine {
@@ -20,12 +20,13 @@ impl StateMachine {
         records: &mut impl Records,
     ) -> io::Result<()> {
         let [before, Some(after)] = links_beside(id) else { return Ok(()) };
-        // A seal's count tells more, and the gaps of an earlier release's writer are no loss.
-        if !self.runs_version_2()
-            || self.doubts.unmarked_copies(id).is_some()
-            || records.stage(id.as_str())? != RunStage::Open
-            || self.doubts.is_settled(Scope::one(id.as_str()), self.recoveries(), records)?
-        {
+        if !self.runs_version_2() || self.doubts.unmarked_copies(id).is_some() {
+            return Ok(());
+        }
+        // Until a decision a seal's count tells more, and the gaps of an earlier release's writer are no loss.
+        let was_decided = self.doubts.decision_on(Scope::one(id.as_str())).is_some();
+        let last_stage = if was_decided { RunStage::Sealed } else { RunStage::Open };
+        if records.stage(id.as_str())? > last_stage || lies_in_whole_run(id.as_str(), records)? {
             return Ok(());
         }
         let mut is_known = |link: &ChunkId| -> io::Result<bool> {
@@ -41,6 +42,13 @@ impl StateMachine {
                 gaps.insert(run, count)
             }
             _ => {}
+        }
+        // The decision has filled only the gaps before the packs that were known then.
+        if self.doubts.is_decided(run, self.recoveries()) {
+            match self.version2.gaps.get(run) {
+                Some(_) => self.doubts.add_root(run, self.active_version()),
+                None => self.doubts.remove_root(run),
+            }
         }
         Ok(())
     }

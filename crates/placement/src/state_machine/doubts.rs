@@ -102,7 +102,7 @@ fn zarr_folder_of(id: Scope<&str>) -> Option<Scope<&str>> {
 
 /// Whether a sealed run around the name has all the chunks that it had when it was sealed, or a run
 /// around it is freed.
-fn lies_in_whole_run(name: &str, records: &impl Records) -> io::Result<bool> {
+pub(super) fn lies_in_whole_run(name: &str, records: &impl Records) -> io::Result<bool> {
     for run in runs_of(name) {
         if records.is_freed(run)? || shortfall(run, records)? == Some(0) {
             return Ok(true);
@@ -261,8 +261,7 @@ impl Doubts {
         log: u16,
         records: &impl Records,
     ) -> io::Result<bool> {
-        Ok(self.decision_on(ids).is_some_and(|it| it.recoveries == log)
-            || lies_in_whole_run(ids.prefix, records)?)
+        Ok(self.is_decided(ids, log) || lies_in_whole_run(ids.prefix, records)?)
     }
 
     /// The doubts that touch these IDs, in order, unless [`Self::is_settled`] holds for the IDs.
@@ -282,7 +281,19 @@ impl Doubts {
     pub fn cover(&self, ids: Scope<&str>, log: u16, records: &impl Records) -> io::Result<bool> {
         // Every claim asks, and a search costs as much as all else that the rule does for one.
         let has_any = self.0.roots.len() + self.0.short_runs.len() + self.0.withheld.len() > 0;
-        Ok(has_any && self.touching(ids).next().is_some() && !self.is_settled(ids, log, records)?)
+        Ok(has_any
+            && self.touching(ids).next().is_some()
+            && (!self.is_settled(ids, log, records)?
+                || self.0.roots.touching(ids).any(|(root, ())| self.is_decided(root, log))))
+    }
+
+    /// A root within a decision of this log is younger than that: a series in which a late pack has shown a gap.
+    pub(super) fn is_decided(&self, ids: Scope<&str>, log: u16) -> bool {
+        self.decision_on(ids).is_some_and(|it| it.recoveries == log)
+    }
+
+    pub(super) fn remove_root(&mut self, root: Scope<&str>) {
+        self.change().roots.remove(root);
     }
 
     /// Whether a decision on any of these IDs is not among the first `firm` entries of the catalogue.
@@ -600,6 +611,7 @@ impl StateMachine {
         let (ids, decisions) = (scope.borrowed(), &self.doubts.0.decisions);
         let newest = decisions.touching(ids).map(|(_, decided)| decided).max();
         decisions.get(ids) == newest
+            && self.version2.gaps.within(ids).next().is_none()
             && newest.is_some_and(|it| (it.recoveries, it.closes) == (self.recoveries(), *closes))
     }
 

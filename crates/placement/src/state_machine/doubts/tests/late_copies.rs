@@ -213,3 +213,18 @@ fn a_pack_behind_a_free_name_keeps_its_series_doubtful_although_every_disk_has_r
     log.decide("beam/", false);
     assert!(log.has(&link("broken", 1), "") && log.doubts().is_empty());
 }
+
+#[test]
+fn a_late_pack_behind_a_free_name_makes_its_series_doubtful_again() {
+    let link = |run, link: u32| format!("beam/{run}/series.pack.{:015}.000.{link:06}", 0);
+    let mut log = Log::with(&[]).after_a_loss(&[&link("a", 0), &link("b", 0)]);
+    log.decide("beam/", true);
+    log.start(5..6);
+    log.report_marked(5, &[&link("a", 2), &link("b", 2), &link("b", 1)]);
+    log.finish_reports(5..6);
+    assert_eq!(log.doubts(), ["beam/a/"]);
+    assert!(!log.denies(&link("a", 1)) && log.denies(&link("b", 3)));
+    log.step(RecoveryStep::FillGaps(vec![link("a", 1).parse().unwrap()]));
+    log.decide("beam/", true);
+    assert!(log.has(&link("a", 1), "") && log.denies(&link("a", 3)) && log.doubts().is_empty());
+}
