@@ -13,7 +13,7 @@
 These were weighed, and only the last was built, with the third for old clients.
 
 **How it works.** A client keeps its names in pages of 32, and tells a page when it changes, or when it moves to another voter. A rising serial orders the tellings, so lost, late and repeated commands do no harm. An empty page stays until its client goes, or a voter that was left would bring the old one back.
-The voter that logged a page releases it when the stream closes, or 3 s later if that had stalled, or after 30 s in which it has not heard the client. If that voter is silent for 30 s, the leader does. Only time with a leader counts.
+The voter that logged a page releases it when the client closes a sound stream, or else after 30 s in which it has not heard the client. If that voter is silent for 30 s, the leader does. Only time with a leader counts.
 
 `SealIfUnused` carries the run's count, size and date as `tier` saw them. The rule drops it if they differ, or a page protects the run. The catalogue keeps a plain `Seal` with the same signature, so that programs of 0.3.0 read it.
 
@@ -21,4 +21,4 @@ The voter that logged a page releases it when the stream closes, or 3 s later if
 
 **Cost.** Two or three commands for each client that holds anything, and up to ten a second while its holds change. The state machine's row grows by the held names.
 
-**What failed.** At first every closed stream left its holds for 3 s, and `seal` then asked about a run whose `put` had just exited. And a new client spoke version 1 for its first 100 ms, so a voter that died in that time kept its holds for 30 s.
+**What failed.** At first every closed stream left its holds for 3 s, and `seal` then asked about a run whose `put` had just exited. For a stream that had stalled, 3 s were too few: one seed in 400 froze the voters, had the client give its stream up, and then paused it. And a new client spoke version 1 for its first 100 ms, so a voter that died in that time kept its holds for 30 s.

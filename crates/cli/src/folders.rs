@@ -88,6 +88,9 @@ pub fn put(
     if files.is_empty() {
         return Err(bad_input(format_args!("{} holds no file; check the path", folder.display())));
     }
+    // A source may stall, and a folder may have its first file long before its last.
+    let runs = BTreeSet::from_iter(files.iter().filter_map(|file| Run::around(&file.id)));
+    let _holds = Vec::from_iter(runs.into_iter().map(|run| store.client().hold(run)));
     let sizes = || files.iter().map(|file| file.stamp.size);
     let held_by_a_job = sizes().max().unwrap_or(0).clamp(1, MAX_CHUNK_BYTES as u64);
     let allowed =

@@ -31,7 +31,6 @@ struct Heard {
     page: LoggedPage,
     /// Its client tells every voter, and so does not tell the next one that it uses.
     is_of_version_1: bool,
-    told_at: Time,
     repeat_at: Time,
 }
 
@@ -48,6 +47,9 @@ pub(crate) struct HoldKeeper {
     led_for: Duration,
     /// The first and the last tick of the present time with a leader.
     listening: Option<(Time, Time)>,
+    ticked_at: Option<Time>,
+    /// The last tick that came late.
+    stalled_until: Option<Time>,
 }
 
 /// A page's ID in the log. No key can name another's.
@@ -57,8 +59,19 @@ fn id_of(key: KeyFingerprint, client: u64, number: u64) -> u64 {
 
 impl HoldKeeper {
     pub fn new(me: ServerId, seed: u64) -> HoldKeeper {
-        let (heard, clients, unheard, led_for, listening) = Default::default();
-        HoldKeeper { me, seed, heard, clients, unheard, led_for, listening }
+        let (heard, clients, unheard, led_for, listening, ticked_at, stalled_until) =
+            Default::default();
+        HoldKeeper {
+            me,
+            seed,
+            heard,
+            clients,
+            unheard,
+            led_for,
+            listening,
+            ticked_at,
+            stalled_until,
+        }
     }
 
     /// `None` if no client may tell this. Otherwise the caller passes the note on.
@@ -92,20 +105,24 @@ impl HoldKeeper {
         })?;
         if self.heard.get(&id).is_none_or(|it| it.page.serial < serial) {
             let (page, repeat_at) = (page.clone(), now + REPEAT_AFTER);
-            self.heard.insert(id, Heard { stream, page, is_of_version_1, told_at: now, repeat_at });
+            self.heard.insert(id, Heard { stream, page, is_of_version_1, repeat_at });
         }
         Some(RunNote::Hold(id, page))
     }
 
     /// A client that closes a stream which it has just used, with a voter that has been answering, has
-    /// gone. If it has only lost the stream, it tells its pages again at once.
-    pub fn on_closed(&self, now: Time, stream: StreamId, heard_at: Time) -> Vec<RunNote> {
-        let listening = self.listening.filter(|&(_, last)| now - last.min(heard_at) < LONGEST_GAP);
-        let was_sound = |it: &Heard| {
-            listening.is_some_and(|(since, _)| it.told_at >= since || now - since >= LONGEST_GAP)
-        };
-        let own = self.heard.iter().filter(|(_, it)| it.stream == stream && was_sound(it));
-        own.map(|(&page, it)| RunNote::Release { page, serial: it.page.serial }).collect()
+    /// gone. One that closes a stream which has stalled may be looking for another, and counts as silent.
+    pub fn on_closed(&mut self, now: Time, stream: StreamId, heard_at: Time) -> Vec<RunNote> {
+        let was_sound = now - heard_at.min(self.ticked_at.unwrap_or(now)) < LONGEST_GAP
+            && self.stalled_until.is_none_or(|at| now - at >= LONGEST_GAP);
+        let wait = if was_sound { REPEAT_AFTER } else { timeouts::IDLE_CONNECTION };
+        let mut notes = Vec::new();
+        for (page, closed) in self.heard.extract_if(.., |_, it| it.stream == stream) {
+            self.unheard.insert(page, (closed.page.serial, self.led_for + wait));
+            notes
+                .extend(was_sound.then_some(RunNote::Release { page, serial: closed.page.serial }));
+        }
+        notes
     }
 
     /// Notes that were on their way to the log may not arrive.
@@ -126,9 +143,13 @@ impl HoldKeeper {
         self.led_for += last.map_or(Duration::ZERO, |(_, last)| now - last);
         self.listening = leader.map(|_| (last.map_or(now, |it| it.0), now));
 
+        if self.ticked_at.replace(now).is_some_and(|last| now - last > LONGEST_GAP) {
+            self.stalled_until = Some(now);
+        }
+
         self.clients.retain(|&stream, _| usage(stream) != Usage::Closed);
         for (id, closed) in self.heard.extract_if(.., |_, it| usage(it.stream) == Usage::Closed) {
-            // A page that is still on its way to the log has this time too.
+            // This voter has closed it, as after a long silence, which may have been its own.
             let due = self.led_for + timeouts::HOLD_AFTER_CLOSE;
             self.unheard.insert(id, (closed.page.serial, due));
         }
@@ -158,6 +179,7 @@ impl HoldKeeper {
             }
             self.unheard.insert(id, (serial, due));
         }
+        // A page may still be on its way to the log.
         let is_soon = |due| self.led_for < due && due <= self.led_for + timeouts::HOLD_AFTER_CLOSE;
         self.unheard.extend(earlier.into_iter().filter(|&(_, (_, due))| is_soon(due)));
         notes

@@ -127,7 +127,7 @@ pub const STANDBY_DIAL: BackoffPolicy = BackoffPolicy::new(ms(2000), ms(8000));
 pub const STANDBY_PING: BackoffPolicy = BackoffPolicy::new(ms(10_000), ms(10_000));
 /// A voter closes a stream on which it has heard nothing for this long.
 pub const IDLE_CONNECTION: Duration = ms(30_000);
-/// A client's holds outlast a stream that had stalled by this long. If it lives, it has a voter again by then.
+/// A client's holds outlast a stream that its voter has closed by this long. If it lives, it has a voter again by then.
 pub const HOLD_AFTER_CLOSE: Duration = VOTER_STUCK.saturating_mul(3);
 
 /// A node says `no-majority` when a new proof of a majority is overdue by this much. One is due a

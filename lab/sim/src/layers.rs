@@ -222,6 +222,10 @@ impl Stage {
 
 /// Changes a byte of a file in the run's archive, and returns whether there was one.
 fn damage(archive: &Path, plan: &RunPlan) -> bool {
+    // Until a place has the whole run, a file with other bytes is a stranger's, and is left alone.
+    if !archive.join(chunkcast_archive::Layout::of(&plan.run()).latest()).exists() {
+        return false;
+    }
     let mut paths = (0..plan.items).map(|number| archive.join(plan.file_id(number).as_str()));
     let Some((path, mut bytes)) = paths.find_map(|path| {
         let bytes = std::fs::read(&path).ok().filter(|it| !it.is_empty())?;

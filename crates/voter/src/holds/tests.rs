@@ -51,7 +51,7 @@ impl Rig {
 }
 
 #[test]
-fn a_hold_ends_soon_after_its_stream() {
+fn a_hold_ends_soon_after_its_voter_has_closed_the_stream() {
     let mut rig = Rig::new();
     assert!(rig.is_held_after(100));
     rig.usage[0] = Usage::Closed;
@@ -60,12 +60,17 @@ fn a_hold_ends_soon_after_its_stream() {
 }
 
 #[test]
-fn a_hold_ends_at_once_only_with_a_stream_that_was_sound() {
-    let mut rig = Rig::new();
-    assert!(rig.is_held_after(5));
-    let (now, later) = (rig.now, rig.now + 2 * LONGEST_GAP);
-    let releases = |at, heard_at| rig.voters[0].on_closed(at, FROM.stream, heard_at).len();
-    assert_eq!([releases(now, now), releases(now, Time::ZERO), releases(later, later)], [1, 0, 0]);
+fn a_client_that_closes_a_stream_has_gone_only_if_that_was_sound() {
+    for (voter_stalls, client_is_silent) in [(false, false), (true, false), (false, true)] {
+        let mut rig = Rig::new();
+        assert!(rig.is_held_after(5));
+        rig.now += LONGEST_GAP * 2 * u32::from(voter_stalls);
+        let heard_at = if client_is_silent { Time::ZERO } else { rig.now };
+        let notes = rig.voters[0].on_closed(rig.now, FROM.stream, heard_at);
+        notes.into_iter().for_each(|it| rig.log.apply(it));
+        let lasts = voter_stalls || client_is_silent;
+        assert_eq!([0, 29, 2].map(|it| rig.is_held_after(it)), [lasts, lasts, false]);
+    }
 }
 
 #[test]
