@@ -165,7 +165,10 @@ impl Ingest {
             report.numbers.iter_mut().for_each(|it| {
                 it.extend(receiver.judged_by_others().iter().filter_map(|it| number_of(it)))
             });
-            if arguments.series.is_some_and(|it| report.count() >= it) && !receiver.is_resending() {
+            // A series from the spool or from a peer may be another detector's, so it cuts no series short.
+            let has_enough =
+                |it| report.count() >= it && (report.received >= it || !receiver.awaits_an_end());
+            if arguments.series.is_some_and(has_enough) && !receiver.is_resending() {
                 receiver.want_no_more_series();
                 break;
             }
@@ -314,6 +317,8 @@ struct Report {
     /// How many series have had a verdict. Inherited ones do not count, or a receiver that is to
     /// take one series would leave before it came.
     count: usize,
+    /// Those of them that came from the detector.
+    received: usize,
     /// With `--series`, the numbers of those, and of the series that went wholly to other receivers.
     /// The parts of one series have different names.
     numbers: Option<BTreeSet<u64>>,
@@ -330,6 +335,7 @@ impl Report {
         Report {
             json,
             count: 0,
+            received: 0,
             numbers: is_counting.then(BTreeSet::new),
             inherited: BTreeSet::new(),
             incomplete: BTreeSet::new(),
@@ -354,6 +360,7 @@ impl Report {
         let is_first = !self.incomplete.remove(&verdict.series) && !is_repeat;
         let is_uncounted = self.inherited.remove(&verdict.series) || is_first;
         self.count += usize::from(is_uncounted && !verdict.is_inherited);
+        self.received += usize::from(is_uncounted && verdict.is_received);
         if let Some(numbers) = self.numbers.as_mut().filter(|_| !verdict.is_inherited) {
             numbers.extend(number_of(&verdict.series));
         }

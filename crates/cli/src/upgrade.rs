@@ -33,7 +33,7 @@ impl Command {
         let client = connection.connect(patience.timeout)?;
         let mut status = block_on(client.versions())?;
         if let Command::Finish { yes, .. } = self {
-            let version = status.newest();
+            let version = status.newest().max(Build::own().newest);
             if version > status.active && !yes {
                 return Err(bad_input(format_args!(
                     "this activates version {version}, and there is no way back; add --yes"

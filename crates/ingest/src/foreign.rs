@@ -34,6 +34,8 @@ pub struct Foreign {
     /// Files that need nothing more of this receiver.
     finished: BTreeSet<PathBuf>,
     series: BTreeMap<String, Series>,
+    /// How many of `waiting` the last pass has put off, as for a quota.
+    put_off: usize,
 }
 
 #[derive(Default)]
@@ -70,8 +72,9 @@ impl Foreign {
         self.refused.len() as u64
     }
 
+    /// What is put off may wait for good, so it keeps no receiver from ending.
     pub fn is_sending(&self) -> bool {
-        !self.waiting.is_empty()
+        self.waiting.len() > self.put_off
     }
 
     /// How many messages are only in the spool.
@@ -95,7 +98,7 @@ impl Driver {
                 continue;
             }
             let (notes, messages): (Vec<_>, Vec<_>) =
-                paths.into_iter().partition(|it| has_extension(it, NOTE));
+                paths.iter().cloned().partition(|it| has_extension(it, NOTE));
             let messages = Arc::new(Mutex::new(messages.into_iter()));
             let send_some = || {
                 let (driver, messages) = (self.clone(), messages.clone());
@@ -110,7 +113,8 @@ impl Driver {
                 self.follow_note(note).await;
             }
             let is_put_off = {
-                let series = &mut lock(&self.foreign).series;
+                let Foreign { series, waiting, put_off, .. } = &mut *lock(&self.foreign);
+                *put_off = paths.iter().filter(|it| waiting.contains(*it)).count();
                 series.retain(|_, it| std::mem::take(&mut it.is_put_off));
                 !series.is_empty()
             };

@@ -201,6 +201,11 @@ impl Receiver {
             || lock(&self.driver.foreign).is_sending()
     }
 
+    /// Whether the series that the detector sent last may go on.
+    pub fn awaits_an_end(&self) -> bool {
+        self.driver.cores().awaits_an_end()
+    }
+
     /// Reports the verdicts that are new. A series that was incomplete gets another when it has
     /// grown. After [`Receiver::stop`], this gives the last verdict on every series that is left,
     /// unless the spool is still sending. It does not wait for that.

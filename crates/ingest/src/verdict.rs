@@ -44,8 +44,11 @@ pub struct Verdict {
     /// from the detector, nor has this one finished the series from the spool that it began with.
     #[serde(skip)]
     pub is_inherited: bool,
+    /// This receiver took part of the series from the detector.
+    #[serde(skip)]
+    pub is_received: bool,
     /// A time after which this receiver got its first message of the series from the detector.
-    /// There is none while the series runs, since peers that were told of it would leave.
+    /// There is none until the cluster has its `end`, since peers that were told of it would leave.
     #[serde(skip)]
     pub came_after: Option<Time>,
 }

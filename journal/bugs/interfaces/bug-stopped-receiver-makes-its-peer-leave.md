@@ -12,8 +12,9 @@ A receiver that stops gives a last verdict on the series under way. It told that
 
 ## Fix
 
-Only a verdict on a series that has ended or been overtaken is told.
+A verdict is told only once the cluster has the series' `end`. The first fix told it whenever the receiver took the series for over, and a second test showed that a broken connection of Stream V1 does that too.
+Besides, a count that a peer or the spool has made up no longer ends a receiver while its own series runs.
 
 ## Test
 
-`scripts/repro/interfaces/stopped-receiver-makes-its-peer-leave-in-mid-series`, which failed before the fix.
+`scripts/repro/interfaces/stopped-receiver-makes-its-peer-leave-in-mid-series` and `broken-connection-makes-a-peer-leave-in-mid-series`, which failed before their fixes.

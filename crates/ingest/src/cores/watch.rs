@@ -106,10 +106,10 @@ impl Watched {
     fn verdict_on(
         &self,
         Found { mut verdict, has_ended, .. }: Found,
-        is_over: bool,
         has_taken_over: bool,
     ) -> Verdict {
-        verdict.came_after = self.came_after.filter(|_| is_over);
+        verdict.came_after = self.came_after.filter(|_| has_ended);
+        verdict.is_received = self.source == Source::Detector;
         verdict.diverted |= self.is_diverted;
         verdict.complete &= !verdict.diverted;
         let is_own = has_ended && (self.was_in_first_spool || !has_taken_over);
@@ -248,7 +248,7 @@ impl Watch {
         let is_lone_end = after_v1(&due.series).is_some()
             && found.as_ref().is_some_and(|it| it.has_ended && it.is_bare())
             && !due.has_pending;
-        let found = found.map(|it| watched.verdict_on(it, is_over, self.has_taken_over));
+        let found = found.map(|it| watched.verdict_on(it, self.has_taken_over));
         if watched.last_found != found {
             (watched.changed_at, watched.last_found) = (now, found.clone());
         }
