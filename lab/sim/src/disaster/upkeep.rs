@@ -191,6 +191,7 @@ impl Story {
 
     /// The new folders keep the first places, since they hold chunks by then.
     fn move_disks(&mut self) {
+        self.empty_barred_servers();
         self.work();
         let Some((_, holders)) = self.calls.last_stored.clone() else { return };
         let has_room = |it: &u16| self.world.machines[usize::from(*it)].chunks.len() < 3;
