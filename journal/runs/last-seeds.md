@@ -1,7 +1,7 @@
 # Why the last new seeds and cases of 0.3.0 failed
 
 At 973ce52a, 9,995 of the 10,000 seeds from 900,000 passed. None of the other five loses a chunk or gives wrong bytes, and all five fail at c3218d3d too.
-The code was frozen, so the mends that were tried are in [a patch](../patches/last-seeds.patch), where the variables `M1`, `M2` and `M3` turn them on.
+The code was frozen, so the mends that were tried are in [a patch](../patches/last-seeds.patch), where the variables `M1`, `M2` and `M3` turn them on. [They are in the product now](../bugs/transport/bug-three-mends-of-the-last-seeds.md).
 
 | Seed | Rule | At fault | Cause |
 |---|---|---|---|

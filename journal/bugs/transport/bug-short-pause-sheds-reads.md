@@ -10,7 +10,7 @@ The pause counted as time that replies take, and made the link seem slow.
 
 ## Fix
 
-Only the time since bytes began to come again counts (crates/links/src/fetcher/admission.rs).
+Only the time since bytes began to come again counts (crates/links/src/fetcher/admission.rs). [One forecast for writes and reads](../../decisions/ingest-first.md) has since replaced that rule.
 
 ## Test
 

@@ -22,4 +22,4 @@ Tiny chunks go about half as fast under a bound, and a bounded client's lookups 
 ## Test
 
 `what_small_writes_ask_of_their_voter_counts_against_the_rate_bound` in crates/client/tests/stalled_puts.rs, and `scripts/repro/transport/small-chunks-exceed-the-rate-bound`.
-What stays outside is still open, and has no test.
+The rest was [mended later](bug-streams-go-round-the-rate-bound.md).

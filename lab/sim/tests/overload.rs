@@ -103,12 +103,21 @@ fn a_large_backlog_clears_with_the_window_of_writes_and_feeds_itself_without() {
     });
 }
 
-/// All five voters share one machine with five servers. Seed 10 took 7.5 s when those got the backlog.
+/// All five voters share one machine with five servers. When those get the backlog, it takes 8 s or never
+/// clears. Single seeds differ by half a second, so the bound is on the mean.
 #[test]
 fn the_backlog_of_an_outage_keeps_away_from_the_voters_machine() {
-    let heavier = ["writers.chunks_per_s=1400", "fault.0.for_s=4", "duration_s=14", "seed=10"];
-    let report = report(OUTAGE, &heavier.map(String::from));
-    assert!(report.catch_up_s.is_some_and(|took| took < 5.5), "{report}");
+    let catch_up_s = |seed: u64| {
+        let seed = format!("seed={seed}");
+        let heavier = ["writers.chunks_per_s=1400", "fault.0.for_s=4", "duration_s=14", &seed];
+        let report = report(OUTAGE, &heavier.map(String::from));
+        report.catch_up_s.unwrap_or_else(|| panic!("{report}"))
+    };
+    let times = std::thread::scope(|scope| {
+        let runs = [10, 11, 12, 13, 14, 15].map(|seed| scope.spawn(move || catch_up_s(seed)));
+        runs.map(|run| run.join().unwrap())
+    });
+    assert!(times.iter().sum::<f64>() < 5.5 * times.len() as f64, "{times:?}");
 }
 
 /// A metastable failure: a load that the cluster carries for good, until a short outage tips it over.

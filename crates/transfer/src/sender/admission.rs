@@ -361,6 +361,25 @@ mod tests {
         assert!(open_all(&mut sender, Time::ZERO, 1, USUAL_LANES) > 40);
     }
 
+    #[test]
+    fn a_small_chunk_that_was_too_large_to_share_is_not_passed_by_its_like() {
+        let (mut sender, now) = (behind(0, 0, true), Time::ZERO);
+        let start = |sender: &mut Sender, token, size| {
+            let bytes = Bytes::from(vec![0; size]);
+            let chunk = Chunk::of(ChunkId::new("run/0").unwrap(), &bytes).unwrap();
+            sender.start(now, token, chunk, bytes);
+        };
+        (0..12).for_each(|token| start(&mut sender, token, 4 << 20));
+        start(&mut sender, 12, 160_000);
+        // The rate rises, and with it the size of the chunks that may share.
+        let mut slot = sender.shared.window.open(now, 20 << 20, false);
+        sender.shared.window.on_stored(now, &mut slot, 20 << 20);
+        sender.shared.window.on_decided(now, slot, Default::default());
+        start(&mut sender, 13, 160_000);
+        sender.open_passing_batch(now, &mut NetOut::default()).unwrap();
+        assert_eq!([11, 12, 13].map(|token| sender.is_open(token)), [false, true, true]);
+    }
+
     /// How many writes it opens with idle lanes, so long after they were busy on a host with this load.
     fn opened_after(mut sender: Sender, host_load: f64, pause_ms: u64) -> usize {
         sender.has_busy_lanes = true;

@@ -13,6 +13,7 @@ use rand::rngs::SmallRng;
 
 use super::Dice;
 use crate::seeds::has_multicast;
+use crate::{Transport, transport_of};
 
 pub const LIMIT_SEEDS: Range<u64> = 5_000_000..6_000_000;
 
@@ -21,6 +22,8 @@ const FRAMES_AND_NOTES: &[(u32, f64)] = &[(4_000_000, 1.0), (1000, 10.0)];
 const ALL_SIZES: &[(u32, f64)] = &[(4_000_000, 1.0), (1_000_000, 2.0), (100_000, 2.0), (1000, 1.0)];
 /// The payload that a port of 100 Mb/s carries, in MB/s.
 const PORT_MB_S: f64 = 11.8;
+/// What a chunk of 1 kB takes of the ports' payload beyond its size, for its headers, its offer and its spares.
+const NOTE_OVERHEAD_MB: f64 = 0.0022;
 
 /// What a case must achieve, beyond the checker's promises.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -35,9 +38,9 @@ pub enum Limit {
 pub fn draw_limit(seed: u64) -> (Workload, Limit) {
     let mut dice = Dice(SmallRng::seed_from_u64(mix(&[seed, 60])));
     let (mut workload, limit) = match seed % 5 {
-        0 => dice.background_work(),
+        0 => dice.background_work(seed as usize / 5),
         1 => dice.too_many_reads(),
-        _ => dice.too_many_writes(),
+        _ => dice.too_many_writes(transport_of(seed)),
     };
     (workload.seed, workload.fabric.multicast) = (seed, has_multicast(seed));
     (workload, limit)
@@ -62,10 +65,10 @@ fn saturated(timeout_s: f64, filling_s: f64) -> Workload {
 }
 
 impl Dice {
-    fn too_many_writes(&mut self) -> (Workload, Limit) {
+    fn too_many_writes(&mut self, transport: Transport) -> (Workload, Limit) {
         let timeout_s = self.one_of(&[2.0, 2.0, 4.0, 10.0]);
         let mut workload = saturated(timeout_s, 0.0);
-        let mut fits = 2.0 * PORT_MB_S;
+        let mut fits = if transport == Transport::Wide { PORT_MB_S } else { 2.0 * PORT_MB_S };
         if self.one_of(&[false, false, true]) {
             workload.fabric.server_link_mbit = 1000.0;
             workload.disk = Disk { write_mb_s: 25.0, ..Disk::default() };
@@ -80,6 +83,9 @@ impl Dice {
             timeout_s,
             ..Writers::default()
         };
+        if sizes == FRAMES_AND_NOTES && workload.fabric.server_link_mbit == 100.0 {
+            fits -= NOTE_OVERHEAD_MB * workload.writers.chunks_per_s * 10.0 / 11.0;
+        }
         (workload, Limit::Writes(fits))
     }
 
@@ -110,16 +116,19 @@ impl Dice {
     }
 
     /// Slow processors make the log the scarce part. Two racks of eight are lost, and may come back.
-    fn background_work(&mut self) -> (Workload, Limit) {
-        let (kind, for_s) = self.one_of(&[
+    fn background_work(&mut self, number: usize) -> (Workload, Limit) {
+        let faults = [
             (FaultKind::PowerLoss, None),
             (FaultKind::Wipe, Some(0.5)),
             (FaultKind::Kill, Some(4.0)),
-        ]);
+        ];
+        let (kind, for_s) = faults[number % faults.len()];
         let target = Targets(vec![Target::Rack(6), Target::Rack(7)]);
         let workload = Workload {
             duration_s: 30.0,
             warmup_s: 20.0,
+            // The rebuild is over in seconds, too soon to hold a frame up for two.
+            buffer_s: 1.0,
             cluster: Cluster {
                 servers: 40,
                 racks: 8,
