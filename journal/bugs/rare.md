@@ -25,7 +25,7 @@ None of these loses data or gives wrong bytes. [The known issues](../../docs/ref
 | A whole series has [inner files with sparse numbers](interfaces/bug-missing-fails-a-series-with-sparse-files.md), such as previews. `ls --missing` calls those gaps, and exits 3. Names cannot tell them from a run that lost files. | Use `series missing`. |
 | A chunk was committed but [never acknowledged](consensus/bug-unacknowledged-chunk-in-a-minority.md), and its holder in a minority has not heard of that. It is `unavailable` there, even if it was read elsewhere. Hiding each chunk until all its holders know has not been tried. | Wait for the cut to heal. |
 | The writes of a cut's first 1.7 s [can say `busy`](consensus/bug-busy-in-a-slow-minority.md) in place of `no-majority`, if the voters were slow before it, or servers on the writer's side restart just then. Demanding a newer sign of life was tried, and blamed slow majorities for cuts. | Retry them. |
-| A holder returns from a pause or a cut of about 5 s, and answers an old request. A reader that was nearly idle and then starts several reads [can say `busy` at once](../runs/last-seeds.md#a-stale-reply-sheds-a-read). † | Retry it. |
+| With an `mtu` under 1500 on a network that passes no fragments, a limited key whose certificate is [over 1,173 bytes](transport/bug-control-packets-exceed-the-mtu.md) cannot write. † | Issue it with fewer prefixes. |
 | An S3 upload races for a quota's last room, or its list of parts does not fit. It is refused, but [can leave its metadata](interfaces/bug-s3-refused-uploads-use-up-the-quota.md), which counts against the quota. The gateway asks for room first, but the log reserves none. | Raise the quota. |
 | On overlayfs, a finished file has [the same inode number](interfaces/bug-paused-writer.md) as a deleted one that is mapped for writing. `put` says that it is open for writing, unless it runs as root. No fix has been tried. † | Pipe it in: `cat FILE \| chunkcast put ID -`. |
 
