@@ -68,11 +68,24 @@ pub fn note_waits(now: Time, outbounds: &mut [Outbound], shared: &Shared) {
     });
     let proven = |it: &Member| capacity(it).min(shared.peers[it.server].proven_capacity());
     let best = reached.map(proven).fold(0.0, f64::max);
+    let members = outbounds.iter().flat_map(|it| &it.members);
+    let with_room = members.filter(|it| shared.peers[it.server].load < CROWDED_LOAD);
+    let (step, have) = with_room.map(|it| (it.step, it.have)).max().unwrap_or((Step::Receiving, 0));
+    let is_far_behind = |it: &Member| {
+        step > Step::Receiving || f64::from(have) > MARGIN * f64::from(it.have.max(1))
+    };
     for outbound in outbounds {
         outbound.note_waits(now);
+        // A copy of its own may wait behind our other writes.
+        let had_chance = outbound.is_multicast() || outbound.sent == outbound.pieces;
         for member in &mut outbound.members {
             let straggles = MARGIN * capacity(member) < best;
             member.straggles_since = straggles.then(|| member.straggles_since.unwrap_or(now));
+            let trails = member.keep
+                && member.step == Step::Receiving
+                && is_far_behind(member)
+                && (had_chance || member.flight.has_timed_out());
+            member.trails_since = trails.then(|| member.trails_since.unwrap_or(now));
         }
     }
 }
@@ -100,6 +113,7 @@ impl<'a> Judge<'a> {
             let deadline =
                 self.credit_due_at(outbound, member).min(self.step_due_at(outbound, member));
             let deadline = deadline.min(self.data_due_at(outbound, member));
+            let deadline = deadline.min(self.trailing_ends_at(outbound, member));
             if deadline > self.now {
                 self.next_at = self.next_at.min(deadline);
             }
@@ -336,6 +350,24 @@ impl<'a> Judge<'a> {
         let done_at = others_done.map(|it| outbound.began_at + it.took[0]).max();
         (outbound.began_at.max(member.step_since) + 2 * anew)
             .max(done_at.map_or(Time::ZERO, |at| at + timing.patience()))
+    }
+
+    /// When a keeper is late that stays far behind in a write that a stand-in would have in a moment. Reports
+    /// and usual times play no part, since a link that has just slowed misleads the one and stretches the other.
+    fn trailing_ends_at(&self, outbound: &Outbound, member: &Member) -> Time {
+        let Some(since) = member.trails_since else { return Time::NEVER };
+        let sending = self.write.payload.total_bytes() as f64 / self.best_pace();
+        if MARGIN * sending > MEMBER_DEAF.as_secs_f64()
+            || !member.counts()
+            || member.pardons > 0
+            || outbound.is_chain()
+            || !self.shared.peers.own_queue(self.now).is_zero()
+        {
+            return Time::NEVER;
+        }
+        // The same link has often used up the hedges.
+        let may_hedge = self.shared.class(self.write.payload).may_hedge();
+        since.max(member.step_since) + if may_hedge { MEMBER_DEAF } else { KEEPER_STRAGGLING }
     }
 
     /// When a keeper is late that gets nothing, while the others wait for it with idle ports. It holds

@@ -46,6 +46,8 @@ pub struct Member {
     pub slow_at: Option<Time>,
     /// Since when its port has been far slower than that of a member which is no further behind.
     pub straggles_since: Option<Time>,
+    /// Since when it has lacked data, as a keeper, while a member whose port has room was far ahead.
+    pub trails_since: Option<Time>,
     /// How often it has been promoted nonetheless, for want of a better.
     pub pardons: u32,
     /// It says that it cannot reach a majority of the voters.
@@ -77,6 +79,7 @@ impl Member {
             silent: false,
             slow_at: None,
             straggles_since: None,
+            trails_since: None,
             pardons: 0,
             cut_off: false,
             question: None,

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use chunkcast_wire::timeouts::{MEMBER_SILENCE_MIN, TRANSFER_RETRY};
-use chunkcast_wire::{Time, TimeoutEstimator};
+use chunkcast_wire::{CANDIDATES, REPLICAS, ServerId, Time, TimeoutEstimator};
 
 use super::peers::MEMORY_SAMPLES;
 use crate::FIRST_ROUND_TRIP;
@@ -13,6 +13,8 @@ const LONG_ROUND_TRIP: Duration = Duration::from_millis(20);
 /// An answer that took this many times the patience is no scheduling noise. It counts only if no
 /// other has counted since its question was asked, so at most once in each of its round trips.
 const STALE_ANSWER_PATIENCES: u32 = 4;
+/// A server that takes this many times as long as others to answer is slow by itself.
+const LAGGING_FACTOR: u32 = 8;
 /// A host that stalls does so again within a second or two, or not for long.
 const PEAK_HALF_LIFE_SECONDS: f64 = 0.5;
 /// A member is asked until loss alone would leave it unheard only with this chance, within bounds.
@@ -28,12 +30,15 @@ pub struct Timing {
     peak_at: Option<Time>,
     /// Of the recent questions that were answered in the end: the tries in vain, and all tries.
     tries: (f64, f64),
+    /// The last [`CANDIDATES`] servers to answer, and the time that each took. Newest first.
+    latest: Vec<(ServerId, Duration)>,
 }
 
 impl Timing {
     pub fn new() -> Timing {
         let estimator = TimeoutEstimator::new(TRANSFER_RETRY);
-        Timing { estimator, peak: TRANSFER_RETRY.initial, peak_at: None, tries: (0.2, 1.0) }
+        let peak = TRANSFER_RETRY.initial;
+        Timing { estimator, peak, peak_at: None, tries: (0.2, 1.0), latest: Vec::new() }
     }
 
     /// Takes the answer to a question that was asked `tries` times.
@@ -51,7 +56,19 @@ impl Timing {
                 && (self.tries.0 / self.tries.1).powi(tries as i32) < CHANCE_OF_SILENCE)
     }
 
-    pub fn on_answer(&mut self, now: Time, took: Duration) {
+    /// A long wait for one server counts only towards the patience with that one, which its `Peer` keeps,
+    /// while enough others to take a write answer far sooner.
+    pub fn on_answer_of(&mut self, now: Time, server: ServerId, took: Duration) {
+        self.latest.retain(|&(other, _)| other != server);
+        self.latest.truncate(CANDIDATES - 1);
+        let quick = self.latest.iter().filter(|&&(_, other)| LAGGING_FACTOR * other < took).count();
+        self.latest.insert(0, (server, took));
+        if took <= LONG_ROUND_TRIP || quick < REPLICAS {
+            self.on_answer(now, took);
+        }
+    }
+
+    fn on_answer(&mut self, now: Time, took: Duration) {
         // A server that wakes from a freeze answers many old questions at once. Each would raise
         // the bound for the next, and a writer of small chunks takes too few samples to undo that.
         let is_overtaken = self.peak_at.is_some_and(|sampled_at| now - sampled_at < took);
@@ -169,6 +186,24 @@ mod tests {
         let before = timing.patience();
         (0..3).for_each(|_| timing.on_answer(Time::ZERO + ms(5000), ms(700)));
         assert_eq!(timing.patience(), before);
+    }
+
+    /// The patience after a second in which `slow` of eight servers took ever longer, up to 300 ms.
+    fn patience_beside(slow: u16) -> Duration {
+        let (mut timing, ms) = (Timing::new(), Duration::from_millis);
+        for round in 0..200 {
+            for server in (0..8).rev() {
+                let took = if server < slow { 3 * u64::saturating_sub(round, 100) } else { 0 };
+                timing.on_answer_of(Time::ZERO + ms(10 * round), ServerId(server), ms(1 + took));
+            }
+        }
+        timing.patience()
+    }
+
+    #[test]
+    fn two_slow_servers_do_not_raise_the_patience_with_all_but_a_slow_cluster_does() {
+        assert!(patience_beside(2) < Duration::from_millis(20), "{:?}", patience_beside(2));
+        assert!(patience_beside(8) > Duration::from_millis(600), "{:?}", patience_beside(8));
     }
 
     #[test]
