@@ -93,6 +93,6 @@ Raising it as if it were eight writes gave 3.8 to 5.8 s on five slow seeds, agai
 
 - **Section 2 has a price.** If a writer's clock pauses for 80 to 300 ms, as when a virtual machine moves, every port takes that for a queue for a second. In four drawn cases the longest wait rose from 14 to 105 ms to 730 to 1,090.
 - Of 5041 to 5080, the facility cases over four floors have p99s of 19 to 43 ms. In those that we traced, a median write takes 10 to 13 ms, of which the log takes 5 to 8, and the floor is 3 to 6.
-- Behind two slow voters' links, 3 or 4 seeds in 100 lose a few frames, before these changes and after most of them. In one, two keepers had nothing for a second while three spares had every piece. A whole spare should be promoted sooner.
+- Behind two slow voters' links, 3 or 4 seeds in 100 lose a few frames, before these changes and after most of them. In one, two keepers had nothing for a second while three spares had every piece. A whole spare should be promoted sooner. This and the next were [mended later](../bugs/transport/bug-frames-are-late-behind-two-slow-links.md).
 - One slow server's answers raise a writer's patience with all servers, to 850 ms in case 5069 before the mend.
 - None of this was timed on real processes by itself.
