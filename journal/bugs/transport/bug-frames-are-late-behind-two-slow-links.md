@@ -21,6 +21,9 @@ so each change of timing had a good chance of failing it. We printed every revie
 | The same | 25 to 104 | 1 | 602; 1,139; 2,751 |
 | The same with 2 | 25 to 104 | 0 | 533; 960; 1,552 |
 | 1 and 2 | 1001 to 1060 | 1 | 558; 1,033; 2,409 |
+| **All three, on new seeds** | 2001 to 2100 | **0** | **543; 967; 1,335** |
+
+A frame is lost at 2,000 ms. A hundred seeds cannot by themselves show a rate under 1%; the ground to expect one is that the tail has moved.
 
 **What failed.** We first took the patience for the main cause, but alone it left the worst case worse. The first form of 1 obeyed the budget of hedges, and three of the four worst seeds had none left.
 Making a server with one slow answer a last choice gained nothing (539; 969; 1,126 on seeds 1 to 24, against 529; 958; 983), and stays out.
