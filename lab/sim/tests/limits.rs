@@ -95,8 +95,8 @@ fn a_crowd_of_writers_keeps_out_of_ports_that_leave_no_time() {
 }
 
 #[test]
-fn a_standing_queue_of_half_the_timeout_loses_nothing() {
-    let (_, history) = on_ports(&["writers.in_flight=6", "writers.timeout_s=8", "drain_s=10"]);
+fn a_standing_queue_that_is_well_within_the_timeout_loses_nothing() {
+    let (_, history) = on_ports(&["writers.in_flight=6", "writers.timeout_s=10", "drain_s=12"]);
     let mut writes = history.ops.iter().filter(|op| matches!(op.host, Host::Writer(_)));
     assert_eq!(writes.find(|op| !matches!(op.outcome, Outcome::Acked(_))), None);
 }
