@@ -86,6 +86,10 @@ and what failed on the way. Figures are as they were on the day; [docs/](../docs
 - [Seven voters in a large cluster](decisions/seven-voters.md)
 - [A start with three bad disks uses all the evidence](decisions/three-bad-disks.md)
 - [New runs take writes during `recover`](decisions/new-runs-during-recover.md)
+- [Two ways to cast better doubt, as tried in the model](decisions/a-list-of-runs.md)
+- [Late copies: what a mark's age, a decision and a seal's count prove](decisions/late-copies.md)
+- [Putting back files and frames, not chunks](decisions/putting-back.md)
+- [When a drained server loses its vote](decisions/votes-of-drained-servers.md)
 
 ## Keeping it
 
@@ -100,6 +104,9 @@ and what failed on the way. Figures are as they were on the day; [docs/](../docs
 - [Copies that were signed together share a receipt](decisions/shared-receipts.md)
 - [Healing and scrubbing follow the hardware](decisions/healing-follows-the-hardware.md)
 - [Moving the copies of whole chunks](decisions/moving-whole-chunks.md)
+- [The log records every place of an archive](decisions/every-place-counts.md)
+- [Holds are in the log](decisions/holds-in-the-log.md)
+- [A run is sealed by a quiet spell that `tier` has seen](decisions/quiet-spells.md)
 
 ## Speed and scale
 
@@ -133,6 +140,7 @@ and what failed on the way. Figures are as they were on the day; [docs/](../docs
 - [Where a large write's time goes](decisions/one-writes-timeline.md)
 - [Where the slowest requests came from](decisions/slow-requests.md)
 - [Writing a chunk while it arrives](decisions/writing-while-arriving.md), with the timeline of one write
+- [Ingest has the first claim](decisions/ingest-first.md)
 
 ## The laboratory
 
@@ -162,11 +170,18 @@ and what failed on the way. Figures are as they were on the day; [docs/](../docs
 - [Following a run of any age](decisions/following-any-run.md)
 - [Waking followers](decisions/waking-followers.md)
 - [Telling a bucket from the gateway's name](decisions/s3-host-names.md)
+- [Host names that are slow, gone or changed](decisions/host-names.md)
+- [How a slow S3 completion says that it has failed](decisions/late-failures-of-s3-completions.md)
+- [The mount's names and waits](decisions/mount-names-and-waits.md)
+- [Python removes routes](decisions/python-removes-routes.md)
+- [A receiver keeps its connections, and says little on them](decisions/receiver-keeps-its-connections.md)
 
 ## Runs
 
 Measurements and checks of past commits.
 
+- [A newcomer's trials](runs/newcomers-trial.md)
+- [The bugs since 0.3.0, and what became of each](runs/bugs-since-0.3.0.md)
 - [Release 0.3.0: each target, and what is open](runs/release-0.3.0.md)
 - [Where the time goes, at 3e015efd](runs/where-the-time-goes.md)
 - [The slow jobs of `scripts/test --all`, at c3218d3d](runs/every-slow-job.md)

@@ -72,6 +72,34 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [`runs` failed on a host that could not read one archive](archive/bug-runs-failed-without-an-archive.md)
 - [`tier` never archived a run with an aborted series](archive/bug-tier-never-archives-an-aborted-series.md)
 - [A returned archive gave an empty file its former bytes](archive/bug-returned-archive-replaces-an-empty-file.md)
+- [A damaged file took an intact one with it](archive/bug-damaged-file-takes-an-intact-one-with-it.md)
+- [A follower of a damaged archive never ended](archive/bug-follower-of-a-damaged-archive-never-ends.md)
+- [A hold or a commit that came after `tier`'s last look did not stop its seal](archive/bug-late-hold-does-not-stop-a-seal.md)
+- [A move left a retired run's own archive behind](archive/bug-move-leaves-a-retired-runs-archive-behind.md)
+- [A move made its mark beneath a mount that had just gone](archive/bug-move-marks-a-folder-beneath-a-mount-that-has-gone.md)
+- [A restart of all voters forgot the hold of a paused client](archive/bug-restart-forgets-the-hold-of-a-paused-client.md)
+- [A rotten file at a second place was taken for a stranger's](archive/bug-second-place-is-never-mended.md)
+- [A second place could not stand in for the first](archive/bug-second-place-cannot-take-over.md)
+- [A slow, sound folder still failed its reads](archive/bug-slow-folder-still-fails-its-reads.md)
+- [A stray folder beneath a missing mount turned its guard off](archive/bug-inner-mount-that-drops-disarms-the-guard.md)
+- [A wrong clock had `tier` seal a run that was being written](archive/bug-tier-seals-a-live-run-by-a-wrong-clock.md)
+- [Holds reached runs that nobody used](archive/bug-holds-reach-runs-that-nobody-uses.md)
+- [Two names of one bucket passed for two places](archive/bug-two-places-are-one-bucket.md)
+- [`archive` could not mend a file that gave EIO](archive/bug-archive-cannot-mend-an-unreadable-file.md)
+- [`archive` dropped an inner run that was retired while it ran](archive/bug-mend-drops-a-run-retired-meanwhile.md)
+- [`evict` took a subvolume of a btrfs root for another disk](archive/bug-evict-takes-a-btrfs-root-for-another-disk.md)
+- [`retire` said that it would delete no chunk of evicted scans](archive/bug-retire-says-that-it-deletes-no-chunk.md)
+- [`status` forgot a damaged archive when the voters restarted](archive/bug-restart-forgets-a-damaged-archive.md)
+- [`tier` archived nothing for up to 48 s after a voter's failure](archive/bug-tier-waits-for-voters-that-are-away.md)
+- [`tier` evicted a run to a scratch copy](archive/bug-tier-evicts-to-a-place-that-its-rule-does-not-name.md)
+- [`tier` forgot a place that had failed](archive/bug-tier-forgets-a-place-that-failed.md)
+- [`tier` gave a new run to a later rule](archive/bug-tier-gives-a-new-run-to-a-later-rule.md)
+- [`tier` sealed a folder while `put` was storing it](archive/bug-tier-seals-a-folder-under-put.md)
+- [`tier` sealed a run under a multipart upload](archive/bug-tier-seals-a-run-under-a-multipart-upload.md)
+- [`tier` sealed a series that was armed before its receiver started](archive/bug-tier-seals-a-series-armed-before-its-receiver.md)
+- [`tier` sealed a series while `series put` gathered its pipe](archive/bug-tier-seals-a-series-under-series-put.md)
+- [`tier` sealed the runs that a full cluster had stopped, as soon as room returned](archive/bug-tier-seals-a-waiting-run-when-room-returns.md)
+- [`unpack` stopped at a damaged page of the index](archive/bug-unpack-stops-at-a-damaged-index-page.md)
 
 ## Consensus
 
@@ -136,6 +164,11 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [Writes said `no-majority` while restarted voters listened](consensus/bug-listening-voters-say-no-majority.md)
 - [`scrub` passes voters that cannot restart](consensus/bug-scrub-passes-voters-that-cannot-restart.md)
 - [`status` says `healthy` of three voters that are all needed](consensus/bug-healthy-though-all-three-voters-are-needed.md)
+- [A `chown` made a restart pass for a power cut](consensus/bug-chown-makes-a-restart-pass-for-a-power-cut.md)
+- [A log that nobody read hung the mount and elections](consensus/bug-stalled-log-hangs-the-mount-and-elections.md)
+- [Going back after a failed `upgrade finish` stopped the log](consensus/bug-going-back-after-a-failed-finish.md)
+- [`upgrade finish` exited 0 with the old version active](consensus/bug-finish-succeeds-in-the-old-version.md)
+- [`upgrade finish` waited for a server that was gone and drained](consensus/bug-finish-waits-for-a-drained-server.md)
 
 ## Interfaces
 
@@ -176,7 +209,7 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [A receiver missed the pauses of a detector with no ping](interfaces/bug-older-zeromq-keeps-a-receiver-reading.md)
 - [A receiver reads on past its `--series`](interfaces/bug-receiver-reads-on-past-its-last-series.md)
 - [A receiver stayed down if its address came late](interfaces/bug-receiver-stays-down-after-a-late-address.md)
-- [A receiver that is dealt no message never ends (open)](interfaces/bug-idle-receiver-never-ends.md)
+- [A receiver that was dealt no message never ended](interfaces/bug-idle-receiver-never-ends.md)
 - [A receiver that is stopping takes a cut link for a pause](interfaces/bug-stop-takes-a-cut-link-for-a-pause.md)
 - [A receiver that was killed beside a hung disk kept its share of the frames](interfaces/bug-killed-receiver-keeps-its-share.md)
 - [A receiver that was short of processor time spooled images seconds late](interfaces/bug-starved-receiver-spools-late.md)
@@ -322,6 +355,38 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [A stalled receiver lost its detector's queue](interfaces/bug-stalled-receiver-loses-a-detectors-queue.md)
 - [A receiver was deaf behind a port forwarder](interfaces/bug-receiver-is-deaf-behind-a-port-forwarder.md)
 - [A receiver's unit needed the spool's disk](interfaces/bug-receivers-unit-needs-the-spools-disk.md)
+- [A condition on the start of a multipart upload was dropped](interfaces/bug-s3-drops-a-condition-on-an-uploads-start.md)
+- [A detector that lost power in mid-image was noticed late](interfaces/bug-power-loss-in-mid-image-is-noticed-late.md)
+- [A failed completion of over 1 GiB passed for stored](interfaces/bug-s3-late-failure-passes-for-stored.md)
+- [A lingering connection joined two series](interfaces/bug-lingering-connection-joins-two-series.md)
+- [A listing under way passed over a run as it was retired](interfaces/bug-s3-listing-passes-over-a-run-as-it-is-retired.md)
+- [A ping or a pong reset a sender that had finished](interfaces/bug-ping-resets-a-sender-that-closed.md)
+- [A piped `put` stored a folder named `-`](interfaces/bug-put-takes-a-dash-for-a-folder.md)
+- [A port in use left a beamline without a receiver](interfaces/bug-metrics-port-leaves-no-receiver.md)
+- [A presigned form died after 15 minutes](interfaces/bug-s3-form-dies-after-15-minutes.md)
+- [A receiver exited 4 for a spool that was empty](interfaces/bug-receiver-exits-4-for-an-empty-spool.md)
+- [A receiver hung up after its machine was paused](interfaces/bug-receiver-hangs-up-after-a-pause.md)
+- [A receiver hung up while only large packets were dropped](interfaces/bug-receiver-hangs-up-on-dropped-jumbo-frames.md)
+- [A receiver that was stopped made its peer leave in mid-series](interfaces/bug-stopped-receiver-makes-its-peer-leave.md)
+- [A series from another receiver's spool ended a receiver in mid-series](interfaces/bug-sweep-ends-a-receiver-in-mid-series.md)
+- [A stop gave every second image to its witness](interfaces/bug-stop-gives-images-to-its-witness.md)
+- [A worker's second `flush` hid that its frames were dealt again](interfaces/bug-second-flush-hides-a-loss.md)
+- [Access keys from a pipe were dropped after a second](interfaces/bug-s3-drops-keys-from-a-pipe.md)
+- [An older ZeroMQ dropped a stalled receiver](interfaces/bug-older-zeromq-drops-a-stalled-receiver.md)
+- [An order that waited for servers had live workers expelled](interfaces/bug-waiting-order-expels-live-workers.md)
+- [An upload was acknowledged although a seal or a quota barred its metadata](interfaces/bug-s3-acknowledges-barred-metadata.md)
+- [Another run's quota kept a receiver from ending](interfaces/bug-another-runs-quota-keeps-a-receiver.md)
+- [Four flaws of the receiver that were found by reading](interfaces/bug-receivers-leads.md)
+- [One scan hid another's gap from `ls --missing`](interfaces/bug-one-scan-hides-anothers-gap.md)
+- [The next run's receiver never sent what waited for a quota](interfaces/bug-next-run-never-sends-the-spool.md)
+- [The spool of a receiver that was still ending was never sent](interfaces/bug-spool-of-an-ending-receiver.md)
+- [Two detectors shared a series](interfaces/bug-two-detectors-share-a-series.md)
+- [Whole series kept the verdict incomplete](interfaces/bug-whole-series-stay-incomplete.md)
+- [`follow` waited for ever on a prefix that no ID can have](interfaces/bug-follow-waits-on-an-impossible-prefix.md)
+- [`get -r` stopped for good at a name that the disk refuses](interfaces/bug-get-stops-at-a-name-that-the-disk-refuses.md)
+- [`put` stored a remote file up to its bad sector](interfaces/bug-put-stores-a-remote-file-up-to-its-bad-sector.md)
+- [`series get` held thousands of large frames after small ones](interfaces/bug-series-get-holds-thousands-of-frames.md)
+- [s3fs-fuse bound an ID to the first 5 GiB of a larger file](interfaces/bug-s3-mount-binds-the-first-5-gib.md)
 
 ## Laboratory
 
@@ -346,6 +411,22 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [End-to-end tests assumed a quick machine](laboratory/bug-tests-assumed-a-quick-machine.md)
 - [The tests of a withheld ID needed a quick machine](laboratory/bug-withheld-id-needed-a-quick-machine.md)
 
+## Mount
+
+- [A folder keeps its time when it gains files](mount/bug-folders-never-look-changed.md)
+- [A large listing takes away the working folder](mount/bug-listing-takes-away-the-working-folder.md)
+- [A listing in an outage has `RUN.h5` for plain runs](mount/bug-listing-has-names-that-never-were.md)
+- [A mirror with a filter deletes its copy of a retired run](mount/bug-mirror-deletes-a-retired-run.md)
+- [A restart of the mount gives Zarr and HDF5 fill values](mount/bug-restart-gives-fill-values.md)
+- [A series whose `start` has its type late has no `RUN.h5`](mount/bug-start-with-a-late-type.md)
+- [An outage gives a stored master zeros, or another frame](mount/bug-outage-gives-a-master-zeros.md)
+- [Callers wait in turn, and no signal ends them](mount/bug-callers-wait-in-turn.md)
+- [Other users can read a master in the temporary folder](mount/bug-master-in-a-shared-folder.md)
+- [The mount serves nothing in a minority, in doubt, or beside an absent archive](mount/bug-needs-a-no-to-show-a-folder.md)
+- [The soak's mount gave errors with no cause, and its memory crept](mount/bug-soak-has-unexplained-errors.md)
+- [Time and memory outgrow the job](mount/bug-time-and-memory-outgrow-the-job.md)
+- [`RUN.h5` cannot be mapped, and `cp` skips a running one](mount/bug-series-cannot-be-mapped-or-copied.md)
+
 ## Network
 
 - [A brief MTU fault turned batching off until a restart](network/bug-batching-never-came-back.md)
@@ -356,6 +437,11 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [Voters with new addresses never met](network/bug-voters-with-new-addresses-never-meet.md)
 - [Without a route to the first server, clients failed](network/bug-first-servers-route.md)
 - [`status` said `healthy` while no write or read could succeed](network/bug-healthy-behind-closed-ports.md)
+- [A name server that came up late kept the cluster and its receivers down](network/bug-late-name-server-keeps-the-cluster-down.md)
+- [A slow name server cost 5 s for each server, whatever the timeout](network/bug-slow-name-server-outlasts-every-timeout.md)
+- [One host name that did not resolve stopped every client and server](network/bug-one-unknown-name-stops-everything.md)
+- [Servers and clients that kept running never found voters that had moved](network/bug-moved-voters-are-never-found.md)
+- [Voters that moved together never elected a leader](network/bug-moved-voters-are-never-answered.md)
 
 ## Placement
 
@@ -381,6 +467,7 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [`drain` took one of the last three servers if a dead one was never drained](placement/bug-drain-beside-a-dead-server-stops-writes.md)
 - [A late copy of `drain --undo` ended a later drain](placement/bug-late-undo-revives-a-drained-server.md)
 - [Two drains at once could leave two servers](placement/bug-racing-drains-leave-two-servers.md)
+- [Rebuilding took the log from the writers](placement/bug-rebuilding-starves-writers.md)
 
 ## Python
 
@@ -460,6 +547,32 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [A transaction showed a Zarr 2 array before its attributes](python/bug-transaction-shows-an-array-before-its-attributes.md)
 - [A transaction slowed down with each queue](python/bug-transaction-slows-down-with-each-queue.md)
 - [Threads that opened files through a cache lost bytes, or got `RuntimeError`](python/bug-threads-that-open-through-a-cache.md)
+- [A cache took an outage for absence](python/bug-cache-takes-an-outage-for-absence.md)
+- [A cancelled asyncio upload stored wrong bytes](python/bug-cancelled-async-upload-stores-wrong-bytes.md)
+- [A compressed URL could not be written again](python/bug-compressed-url-cannot-be-retried.md)
+- [A decompressing cache served half a file](python/bug-decompressing-cache-serves-half-a-file.md)
+- [A failed `ExitStack` stored half a file](python/bug-exit-stack-stores-half-a-file.md)
+- [A failed block stored half a ZIP archive](python/bug-failed-block-stores-half-a-zip-archive.md)
+- [A late frame was filled in](python/bug-late-frame-is-filled-in.md)
+- [A later staging changed a stored array](python/bug-later-staging-changes-a-stored-array.md)
+- [A master that was open for update read as zeros](python/bug-master-opened-for-update-reads-zeros.md)
+- [A reconfigured text file lost its end](python/bug-reconfigured-text-file-loses-its-end.md)
+- [A repeated upload stored only a file's tail](python/bug-retried-upload-of-an-open-file-stores-its-tail.md)
+- [A staging never ended on a slow link](python/bug-staging-never-ends-on-a-slow-link.md)
+- [A transaction that had read an array stored a mixture](python/bug-transaction-that-has-read-an-array-stores-a-mixture.md)
+- [A wrapper's transaction stored a failed block](python/bug-wrappers-transaction-stores-a-failed-block.md)
+- [Allowed releases of the libraries did not work](python/bug-allowed-releases-do-not-work.md)
+- [An array of a failed transaction read as zeros](python/bug-array-of-a-failed-transaction-reads-zeros.md)
+- [An asyncio client hung after a fork](python/bug-async-client-hangs-after-fork.md)
+- [An asyncio follower of the newest missed chunks](python/bug-async-follower-of-newest-misses-chunks.md)
+- [Closing an asyncio client dropped puts](python/bug-async-close-drops-puts-that-were-made.md)
+- [Uploading the object that wrote a file stored nothing](python/bug-upload-of-the-object-that-wrote-it-stores-nothing.md)
+- [Zarr kept old pixels under a name with brackets](python/bug-zarr-keeps-old-pixels-under-a-bracketed-name.md)
+- [`blockcache::` gave zeros in three ways](python/bug-blockcache-gives-zeros.md)
+- [`fs.put` in a signal's handler deleted its source](python/bug-put-in-a-handler-deletes-its-source.md)
+- [`fs.put` stored an array without an unreadable folder](python/bug-fs-put-stores-an-array-without-an-unreadable-folder.md)
+- [`open_master` gave zeros with no descriptor free](python/bug-open-master-gives-zeros-at-the-descriptor-limit.md)
+- [`open_master` read a namesake](python/bug-open-master-reads-a-namesake.md)
 
 ## Recovery
 
@@ -543,6 +656,45 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [After `recover`, chunks that only an archive has can be `not-found`](recovery/bug-archived-chunks-are-not-found-after-recover.md)
 - [Answers around `recover` that break the stated rules](recovery/bug-answers-about-withheld-ids.md)
 - [After `recover`, a resumed follower repeated evicted chunks for ever](recovery/bug-resumed-follower-loops-in-evicted-runs.md)
+- [A chunk that returned after a decision stayed `not-found`](recovery/bug-chunk-that-returns-after-a-decision-is-denied.md)
+- [A copied folder grew the catalogue for ever](recovery/bug-copied-folder-grows-the-catalogue-for-ever.md)
+- [A disk that returned in `more_data` ended the doubt before it was read](recovery/bug-disk-that-returns-in-more-data-ends-the-doubt-unread.md)
+- [A disk with no name was never found again, or took its siblings with it](recovery/bug-unnamed-disks.md)
+- [A folder's marker made all the runs in it doubtful](recovery/bug-folder-marker-defeats-run-depth.md)
+- [A frame that was given up was `not-found`](recovery/bug-given-up-frame-is-not-found.md)
+- [A kept table could hide an order](recovery/bug-kept-table-hides-an-order.md)
+- [A late server kept a whole run that was evicted](recovery/bug-late-server-keeps-an-evicted-run.md)
+- [A lost pack hid the frames behind it, with no doubt](recovery/bug-gap-in-a-chain-casts-no-doubt.md)
+- [A pack that returned after a decision stayed unread behind a free name](recovery/bug-late-pack-behind-a-gap.md)
+- [A read-only disk served a retired run](recovery/bug-failed-disk-serves-a-retired-run.md)
+- [A repeated `recover --lost` exited 2](recovery/bug-repeated-recover-lost-is-refused.md)
+- [A report ruined a series that was being copied in](recovery/bug-report-puts-empty-packs-into-a-new-series.md)
+- [A retry of a chunk that only its archive had was told `sealed`](recovery/bug-retry-of-a-readable-chunk-is-told-sealed.md)
+- [A salvaged large file was its manifest](recovery/bug-salvaged-large-file-becomes-its-manifest.md)
+- [A sealed run refused its own chunks for the age of their marks](recovery/bug-seal-refuses-copies-with-older-marks.md)
+- [A server said that it followed a new log before it had saved the map](recovery/bug-server-follows-before-it-saves-the-map.md)
+- [A successor with no table counted a filler towards a seal](recovery/bug-filler-counts-towards-a-seal.md)
+- [After an upgrade, `recover` denied chunks with older marks](recovery/bug-upgrade-gives-up-copies-with-older-marks.md)
+- [An eviction or a new group that was not firm held up all around it](recovery/bug-unfirm-entries-hold-up-reads.md)
+- [Drained servers that were stopped ended all orders](recovery/bug-drained-servers-stop-all-orders.md)
+- [Every `recover` chose the same rotten table](recovery/bug-rotten-table-is-chosen-by-every-recover.md)
+- [Followers passed over chunks that only an archive had](recovery/bug-followers-pass-over-archived-chunks.md)
+- [One hung disk takes its server's vote on orders (open)](recovery/bug-hung-disk-takes-its-servers-vote.md)
+- [Retiring a doubtful inner run left the sealed run around it doubtful](recovery/bug-retired-inner-run-keeps-its-sealed-outer-run-doubtful.md)
+- [Runs that began after a recovery turned doubtful](recovery/bug-new-run-turns-doubtful.md)
+- [Too large a `--run-depth` made a lost folder of a Zarr array `not-found`](recovery/bug-run-depth-cuts-a-zarr-array.md)
+- [With over 131,072 runs, a recovery made every ID doubtful](recovery/bug-many-runs-close-the-cluster.md)
+- [`--adopt mx/run7` gave up `mx/run70/` too](recovery/bug-decision-covers-a-namesake.md)
+- [`--adopt` deleted the last copies on a disk whose index was rebuilt](recovery/bug-adopt-deletes-the-last-copies-of-a-reindexed-disk.md)
+- [`--put-back --prefix` stored a manifest without its parts](recovery/bug-put-back-by-prefix-leaves-out-parts.md)
+- [`--reopen` undid the `--adopt` beside it](recovery/bug-reopen-undoes-the-adopt-beside-it.md)
+- [`drain --wait` let a server go that had withheld last copies](recovery/bug-drain-releases-a-server-with-withheld-last-copies.md)
+- [`recover --lost` vouched for a restored log](recovery/bug-recover-lost-resumes-a-restored-log.md)
+- [`recover` founded the log on a server of the old release](recovery/bug-recover-founds-on-a-server-of-the-old-release.md)
+- [`recover` waited without saying for what](recovery/bug-recover-waits-without-saying-why.md)
+- [`salvage` could not put back a pack in the middle of a chain](recovery/bug-salvage-cannot-put-back-a-pack.md)
+- [`salvage` missed what a shortened journal no longer named](recovery/bug-salvage-misses-what-a-short-journal-lacks.md)
+- [The chunks of barred disks do not come back with them (open)](recovery/bug-barred-disks-never-return.md)
 
 ## Security
 
@@ -580,6 +732,25 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [`doctor` served an expired key](security/bug-doctor-serves-an-expired-key.md)
 - [`keys revoke` confirmed another cluster's key](security/bug-revoke-confirms-another-clusters-key.md)
 - [`keys revoke` succeeded among former voters](security/bug-revoke-succeeds-in-a-minority.md)
+- [A new server could count toward a majority before it had saved the revocations](security/bug-new-server-is-listed-before-it-has-the-revocations.md)
+- [A removed access key worked while the file kept changing](security/bug-s3-removed-key-outlives-edits.md)
+- [A stranger with two addresses shut everybody out of S3 forms](security/bug-strangers-take-every-turn-for-forms.md)
+- [One key could evict every other client's route through NAT](security/bug-one-key-evicts-all-routes.md)
+- [Recovering with the earlier release undid revocations](security/bug-recovery-with-the-old-release-undoes-revocations.md)
+- [The holder of a presigned URL or form could add metadata](security/bug-s3-keeps-unsigned-metadata.md)
+- [`keys revoke` sent the new secret to a server that was already revoked](security/bug-revoke-sends-the-new-secret-to-a-revoked-server.md)
+- [`status` and its page named other beamlines' archives, hosts and keys](security/bug-status-names-another-beamlines-archive.md)
+
+## Status
+
+- [Dead server hides network faults (open)](status/bug-dead-server-hides-network-faults.md)
+- [Dead server's alert resolves at the fence (open)](status/bug-dead-servers-alert-resolves-at-the-fence.md)
+- [Dead voter disk raises no alert (open)](status/bug-dead-voter-disk-raises-no-alert.md)
+- [Doctor passes a closed voters' port (open)](status/bug-doctor-passes-a-closed-voters-port.md)
+- [Drained server is said not to answer (open)](status/bug-drained-server-is-said-not-to-answer.md)
+- [Fenced server gets sound ones blamed (open)](status/bug-fenced-server-gets-sound-ones-blamed.md)
+- [Status hides a server's only dead disk (open)](status/bug-status-hides-a-servers-only-dead-disk.md)
+- [`status` called unreadable chunks fully copied (partly open)](status/bug-unreadable-chunks-count-as-fully-copied.md)
 
 ## Storage
 
@@ -635,6 +806,16 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [An unreadable `standing` file stopped a store](storage/bug-unreadable-standing-stops-a-store.md)
 - [A hung disk kept its server's sound disks from taking writes](storage/bug-hung-disk-holds-up-writes.md)
 - [A retry beside a hung disk made its server refuse all writes](storage/bug-retry-beside-a-hung-disk-stops-all-writes.md)
+- [A copy that had moved was logged as unreadable](storage/bug-moved-copy-is-logged-as-unreadable.md)
+- [A full btrfs disk failed at its next retirement](storage/bug-full-btrfs-disk-is-failed.md)
+- [A new server waited for ever for a live one's lock](storage/bug-new-server-waits-for-a-live-ones-lock.md)
+- [A restart failed a sound disk](storage/bug-restart-fails-a-sound-disk.md)
+- [A scrub read the cache of an ext4 with `data=journal`](storage/bug-scrub-misses-rot-with-journalled-data.md)
+- [A server aborted at its limit on threads](storage/bug-server-aborts-at-its-thread-limit.md)
+- [A sound hard disk was failed as hung](storage/bug-sound-hard-disk-is-failed-as-hung.md)
+- [Busy flash passed for a hard disk](storage/bug-busy-flash-passes-for-a-hard-disk.md)
+- [`scrub` called a server with a dead disk verified](storage/bug-scrub-calls-a-dead-disk-verified.md)
+- [`status` said `healthy` beside two hung disks](storage/bug-healthy-beside-two-hung-disks.md)
 
 ## Transport
 
@@ -704,3 +885,13 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [Writers that flushed together had nothing settled for seconds](transport/bug-flushing-writers-settle-nothing.md)
 - [`status` said `healthy` while multicast or large packets were lost](transport/bug-healthy-without-multicast.md)
 - [Second chances spoiled a slow read](transport/bug-second-chances-spoil-a-slow-read.md)
+- [A crowd of readers of large chunks gets next to nothing](transport/bug-crowd-of-lone-readers.md)
+- [A stale reply shed reads, trials of multicast took 5 s, and small chunks passed each other](transport/bug-three-mends-of-the-last-seeds.md)
+- [A writer settles nothing for 4 s while it flushes beside slow links (open)](transport/bug-flush-beside-slow-links.md)
+- [Holds, handshakes and requests of reads went round the rate bound](transport/bug-streams-go-round-the-rate-bound.md)
+- [Offers and statuses exceeded a small MTU](transport/bug-control-packets-exceed-the-mtu.md)
+- [One writer's reordered packets closed the ports to all](transport/bug-reordering-writer-throttles-the-others.md)
+- [Overloaded writers stored next to nothing](transport/bug-overload-with-deadlines-stores-nothing.md)
+- [Readers of busy hard disks got nothing](transport/bug-readers-get-nothing-from-busy-hard-disks.md)
+- [Two crawling holders passed for overload](transport/bug-two-crawling-holders-pass-for-overload.md)
+- [A frame came late behind two slow links, on one seed in 25](transport/bug-frames-are-late-behind-two-slow-links.md)

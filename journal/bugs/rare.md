@@ -11,6 +11,12 @@ None of these loses data or gives wrong bytes. [The known issues](../../docs/ref
 | Something else has filled a disk, and a retired run [shares its segments with chunks that stay](storage/bug-full-disk-keeps-shared-segments.md). That disk frees nothing if the run's chunks are under 8 kB, or its file system punches no holes. Holes are the only remedy that was built, since moving the other chunks takes room. | Free a few megabytes on it. |
 | After `recover`, `follow --count N --cursor LAST` [never gets past](archive/bug-batches-never-pass-an-evicted-run.md) more than N chunks that a later eviction brings back, or that a kept table lacks. It warns of repeats. Cursors that hash the IDs mended the other evicted runs, but have no room for a commit's number too. | Leave out `--count` until the follower has passed them. |
 | A run is evicted to its own archive, and that is lost. After a `recover`, [the run around it cannot be evicted](archive/bug-dead-inner-archive-wedges-its-outer-run.md) to an archive that has its chunks. That was mended only for a log that was never recovered. | Read it with `archived get`. Restore the lost archive from a backup. |
+| Most servers go [in the moment after `upgrade finish` has asked them](consensus/bug-going-back-after-a-failed-finish.md), and it fails. The earlier release then takes no write. † | Do not go back. Repeat `finish`. |
+| After a `recover` with a disk missing, [over 2,097,152 runs are doubtful](recovery/bug-many-runs-close-the-cluster.md), and new runs wait with them. One new run does so if [a holder of its uncommitted first chunk restarts in mid-report](recovery/bug-new-run-turns-doubtful.md). † | Bring the disk back, or decide with `recover`. |
+| A forced `recover` on a stale server leaves [two logs with one count](recovery/bug-recover-waits-without-saying-why.md), and neither works. † | Do as `recover` says. |
+| In a minority, or in a doubtful run, the mount's `RUN.h5` of a running or a detector's series [waits](../decisions/mount-names-and-waits.md#costs). † | Read its frames with `series get`. |
+| A btrfs disk fills, and has [files from 0.3.0, snapshots, or no room for metadata](storage/bug-full-btrfs-disk-is-failed.md). It counts as failed. † | Use XFS or ext4. |
+| A Python process lowers [its limit on descriptors](python/bug-open-master-gives-zeros-at-the-descriptor-limit.md) to 0. Its client's network thread stops for good. † | Make a new client. |
 | Fewer than three servers have [room for a series' pack](interfaces/bug-pack-waits-for-room-that-frames-have.md), though single frames would fit. Its frames, and those behind it in the block, end as `busy`. Halving the pack was written and dropped, since the lack of room shows only at the deadline. † | Free some space. |
 | Putting frames again [mends a pack](interfaces/bug-frame-does-not-mend-a-rotten-pack.md) whose three copies have rotted only if they first came in the order of their numbers, or all come in their first order again. Otherwise they are `unavailable`. That order is written only in the pack. † | Put the frames into a new series. |
 | Putting the same bytes [does not mend a file whose manifest is lost](interfaces/bug-put-cannot-mend-what-came-through-s3.md), if it came through S3 in parts of several sizes whose bytes repeat, or through 0.3.0 with `If-None-Match`. `put` searches for the parts' bounds, and gives up after 16 passes. † | Put it under a new ID. |
@@ -21,9 +27,13 @@ None of these loses data or gives wrong bytes. [The known issues](../../docs/ref
 | What happens | What to do |
 |---|---|
 | A server is [resumed from a snapshot](placement/bug-resumed-server.md) with no `/dev/vmclock0`, and restarts before it reaches a voter. If it has written more than it lost, the log still counts its lost copies one time in 65,536, or once it has written over 131,072 more pages of its journal. Disowning every such disk would rebuild sound ones. † | Do not resume servers from snapshots. After one, empty that server's folder. |
+| By reading, a holder with a rotten copy and [a good duplicate on another disk](../runs/breaking-the-core-fixes.md) vouches for the chunk, although its note lies beside the rotten one. † | Run `scrub`. |
+| By reading, a server that is only doubted to be deaf [is avoided even if two copies then share a rack](../runs/breaking-the-last-changes.md#the-transport). † | Mend its multicast. |
+| In a soak that retires its runs, [the servers' space keeps growing](mount/bug-soak-has-unexplained-errors.md), from 5.5 to 6.3 GB in 15 minutes. No run has shown where that ends. † | Watch the free space. |
+| A server starts while its flash [is slow for 2 s](storage/bug-busy-flash-passes-for-a-hard-disk.md), and takes it for a hard disk. † | Set `hard_disks`. |
+| One NAT token [proves any alias](security/bug-one-key-evicts-all-routes.md), and a chain passes a batch on before its key's prefixes are checked. That costs only traffic. † | Revoke the key. |
 | Data folders on datasets that share a pool [each count all its free space](storage/bug-folders-on-one-disk-count-its-space-twice.md). Folders on one device share theirs, but each dataset is a device of its own. † | Use one folder in each pool. |
 | A whole series has [inner files with sparse numbers](interfaces/bug-missing-fails-a-series-with-sparse-files.md), such as previews. `ls --missing` calls those gaps, and exits 3. Names cannot tell them from a run that lost files. | Use `series missing`. |
-| A chunk was committed but [never acknowledged](consensus/bug-unacknowledged-chunk-in-a-minority.md), and its holder in a minority has not heard of that. It is `unavailable` there, even if it was read elsewhere. Hiding each chunk until all its holders know has not been tried. | Wait for the cut to heal. |
 | The writes of a cut's first 1.7 s [can say `busy`](consensus/bug-busy-in-a-slow-minority.md) in place of `no-majority`, if the voters were slow before it, or servers on the writer's side restart just then. Demanding a newer sign of life was tried, and blamed slow majorities for cuts. | Retry them. |
 | With an `mtu` under 1500 on a network that passes no fragments, a limited key whose certificate is [over 1,173 bytes](transport/bug-control-packets-exceed-the-mtu.md) cannot write. † | Issue it with fewer prefixes. |
 | An S3 upload races for a quota's last room, or its list of parts does not fit. It is refused, but [can leave its metadata](interfaces/bug-s3-refused-uploads-use-up-the-quota.md), which counts against the quota. The gateway asks for room first, but the log reserves none. | Raise the quota. |
@@ -44,6 +54,8 @@ None of these loses data or gives wrong bytes. [The known issues](../../docs/ref
 | What happens | What to do |
 |---|---|
 | With `copysets` on, three stopped voters' folders had a [`chown` or `chmod`](consensus/bug-chown-passes-for-a-copy.md), their machines restart, and any server stays off. † | Start it, or run `chunkcast resume`. |
+| A running voter's folder gets [a `chown`](consensus/bug-chown-makes-a-restart-pass-for-a-power-cut.md) before its machine has booted with this release, or on a file system that records no births. Its restart passes for a power cut. † | Start all servers, or run `chunkcast resume`. |
+| A failed `keys revoke server:N` [shuts out the writers that heard of it](security/bug-lost-revocation-shuts-out-a-writer.md). † | Repeat it from the same folder. |
 | Three voters were resumed from snapshots and made other commits, and [all five lose power](consensus/bug-two-histories-elect-nobody.md) before the other two are replaced. No leader is elected. Writes say `no-majority`, and `status` says `log-went-back`. | Run `recover`. |
 | During `recover`, [fewer than three servers have room](recovery/bug-full-disks-leave-too-few-voters.md) for a voter. | Free some space on the full ones. Do not declare them lost. |
 
@@ -56,3 +68,4 @@ None of these loses data or gives wrong bytes. [The known issues](../../docs/ref
 | A few seeds of `chunkcast sim` report a stall or a wrong refusal, and lose nothing: 4200195, 20000091, and 347 as a series. About one `--disasters` seed in 1,500 [ends without a working cluster](../runs/breaking-the-election.md#seeds-that-end-without-a-working-cluster). † | Read the seed's report. |
 | The checker demands answers about [a run whose retirement is not firm](../runs/last-seeds.md#a-retirement-is-not-firm), as in seed 903735, and from [a holder whose copy moved with no fault](../runs/last-seeds.md#a-copy-moved-with-no-fault), as in 908136. † | Read the seed's history. |
 | Some simulated tests [pass only by their seeds](laboratory/bug-tests-that-fail-now-and-then.md). † | Read the record of the failed run. |
+| On Python 3.14, `test_exit_with_frames` is reported to fail with a fork server. No job runs the package on [Python 3.10](python/bug-allowed-releases-do-not-work.md). † | Run that test on an earlier Python. |

@@ -1,19 +1,13 @@
-# Unreadable chunks count as fully copied (open)
+# `status` called unreadable chunks fully copied (partly open)
 
-**Found by** an independent test from the manual alone.
+**Found by** an independent test that ran a cluster from its manual.
 
-## How it showed
+**How it showed.** With all three holders of a chunk dead, it printed "no chunk is short of copies" until their fence, and no alert paged.
 
-All three holders of a chunk are dead, and `status` says that no chunk is short of copies until they are fenced.
+**Cause.** The leader counts a server's copies until it is fenced.
 
-## Cause
+**Fix.** While a server that is not drained is down, the line says that the count is not known, and why.
 
-By reading: `Healing::short` leaves out servers that are down and not yet fenced.
+**Cost and limits.** This mends only the words. The leader still does not count chunks whose holders are all down, so the metric is 0 and nothing pages until the fence.
 
-## Fix
-
-None has been tried.
-
-## Test
-
-`scripts/repro/status/unreadable-chunks-count-as-fully-copied` is expected to fail.
+**Test.** `copies_are_not_called_complete_beside_a_server_that_is_down`. `scripts/repro/status/unreadable-chunks-count-as-fully-copied` is expected to fail, for the alert.

@@ -1,13 +1,0 @@
-# `status` called unreadable chunks fully copied
-
-**Found by** an independent test that ran a cluster from its manual.
-
-**How it showed.** With all three holders of a chunk dead, it printed "no chunk is short of copies" until their fence, and no alert paged.
-
-**Cause.** The leader counts a server's copies until it is fenced.
-
-**Fix.** While a server that is not drained is down, the line says that the count is not known, and why.
-
-**Cost and limits.** This mends only the words. The leader still does not count chunks whose holders are all down, so the metric is 0 and nothing pages until the fence.
-
-**Test.** `copies_are_not_called_complete_beside_a_server_that_is_down`.
