@@ -69,6 +69,7 @@ class LocalFile:
         return name == ".zarray"
 
     def _read_back(self) -> None:
+        _check_the_team()
         digest = hashlib.sha256()
         for data in _until_an_error(self.client.stream(self.id)):
             digest.update(data)
@@ -77,6 +78,7 @@ class LocalFile:
         self.is_stored = True
 
     def _send(self) -> None:
+        _check_the_team()
         writer, digest = self.client._open().create(self.id, None), hashlib.sha256()
         for data in self._pieces():
             digest.update(data)
@@ -258,9 +260,13 @@ def _taken(id: str) -> Conflict:
 def _until_an_error(pieces: Iterable[bytes]) -> Iterator[bytes]:
     """A file may take hours, and neither Ctrl-C nor another file's error should wait for that."""
     for data in pieces:
-        if getattr(_team, "errors", None):
-            raise Closed("the upload has failed")
+        _check_the_team()
         yield data
+
+
+def _check_the_team() -> None:
+    if getattr(_team, "errors", None):
+        raise Closed("the upload has failed")
 
 
 def in_threads(work: Callable[[_Item], None], items: Iterable[_Item], most: int = 0) -> None:

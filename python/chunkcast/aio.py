@@ -8,6 +8,7 @@ from __future__ import annotations
 
 import asyncio
 import builtins
+import inspect
 import itertools
 import os
 import warnings
@@ -154,6 +155,8 @@ class _Call(Coroutine[Any, Any, _T]):
         self._steps: Generator[Any, Any, _T] | None = None
 
     def send(self, value: Any = None) -> Any:
+        if self._steps and inspect.getgeneratorstate(self._steps) == inspect.GEN_CLOSED:
+            raise RuntimeError("this call was awaited already; make it again")
         self._steps = self._steps or self._wait(None)
         return self._steps.send(value)
 

@@ -36,7 +36,7 @@ from ._native import Connection, FileRanges
 from ._new_files import Decodable, NewFile, NewTextFile, compressed
 from ._one_hdf5_file import OneHdf5File, refuse_a_master
 from ._sources import read_steadily
-from ._storing import is_zarr_metadata
+from ._storing import is_zarr_metadata, turn_of
 from ._transactions import Member, absent
 
 __all__ = ["ChunkcastFileSystem"]
@@ -345,12 +345,13 @@ class ChunkcastFileSystem(AbstractFileSystem, metaclass=_Kind):  # type: ignore[
         guards.refuse_a_caches_upload(lpath)
         super().put(lpath, rpath, recursive, maxdepth=maxdepth, _pairs=pairs)
         files = local_files(pairs, lpath, recursive and not isinstance(rpath, list), maxdepth)
+        self._refuse_an_array_in_itself(lpath, rpath, files)
         callback.set_size(len(files))
         if self._must_go_together(files, options):
             put_together(self.client, files)
             callback.relative_update(len(files))
             return
-        for source, target in callback.wrap(files):
+        for source, target in callback.wrap(_metadata_last(files)):
             with callback.branched(source, target) as child:
                 self.put_file(source, target, callback=child, **options)
 
@@ -371,10 +372,28 @@ class ChunkcastFileSystem(AbstractFileSystem, metaclass=_Kind):  # type: ignore[
                 files.append((self._strip_protocol(source), target))
             elif not kind and (on_error or ("ignore" if recursive else "raise")) == "raise":
                 raise absent(source)
+        self._refuse_an_array_in_itself(path1, path2, files)
         if self._must_go_together(files, {}):
             return copy_together(self.client, files)
-        for source, target in files:
+        for source, target in _metadata_last(files):
             self.cp_file(source, target)
+
+    def _refuse_an_array_in_itself(self, source: Any, target: Any, files: Pairs) -> None:
+        """fsspec puts a folder into a target that exists, even if a first try has made that."""
+        if not all(isinstance(it, str | os.PathLike) for it in (source, target)):
+            return
+        source, target = os.fspath(source), os.fspath(target)
+        if target.endswith("/") or not any(is_zarr_metadata(it) for _, it in files):
+            return
+        folder = self._strip_protocol(target)
+        inner = f"{folder}/{os.path.basename(source)}/"
+        if all(it.startswith(inner) for _, it in files) and self.isdir(folder):
+            own = {f"{folder}/{it[len(inner) :].partition('/')[0]}" for _, it in files}
+            if all(it["name"] in own for it in self._within(folder)):
+                raise BadInput(
+                    f"{folder} has files of this array, which would now go to {inner}; "
+                    "end both paths with a slash to repeat the call"
+                )
 
     def _must_go_together(self, files: Pairs, options: dict[str, Any]) -> bool:
         if not any(is_zarr_metadata(it) for _, it in files) or self._member.is_drafting():
@@ -570,6 +589,11 @@ class _StoredFile(OneHdf5File, AbstractBufferedFile):  # type: ignore[misc]
         if self._ranges is None or self._ranges[0] is not connection:
             self._ranges = connection, connection.ranges(self.path)
         return self._ranges[1].read(start, end)
+
+
+def _metadata_last(files: Pairs) -> Pairs:
+    """A transaction may go on after a failed call, and store what that has drafted."""
+    return sorted(files, key=lambda it: turn_of(it[1]))
 
 
 def _file(record: Record) -> dict[str, Any]:

@@ -294,7 +294,8 @@ def test_a_stranger_at_one_address_shuts_no_other_address_out(cluster, run):
         assert early.recv(12) == b"HTTP/1.1 403"
 
 
-def test_one_address_has_two_forms_gathered_at_once(s3, url, run):
+@pytest.mark.parametrize("hosts", [(2, 2, 2), (2, 3, 4, 5)], ids=str)
+def test_two_forms_of_an_address_and_three_in_all_are_gathered_at_once(s3, url, run, hosts):
     form = s3.generate_presigned_post(run, "0")
     body, kind = urllib3.encode_multipart_formdata({**form["fields"], "file": ("f", bytes(MIB))})
     head = f"POST /{run} HTTP/1.1\r\nHost: x\r\nContent-Type: {kind}\r\nContent-Length: {len(body)}"
@@ -303,11 +304,14 @@ def test_one_address_has_two_forms_gathered_at_once(s3, url, run):
             (urlsplit(url).hostname, urlsplit(url).port),
             selectors.DefaultSelector(),
         )
-        for _ in range(3):
-            slow = stack.enter_context(socket.create_connection(address, 20, ("127.0.0.2", 0)))
+        for host in hosts:
+            source = f"127.0.0.{host}", 0
+            slow = stack.enter_context(socket.create_connection(address, 20, source))
             slow.sendall(f"{head}\r\n\r\n".encode() + body[:100_000])
             answered.register(slow, selectors.EVENT_READ)
         assert answered.select(20)[0][0].fileobj.recv(12) == b"HTTP/1.1 503"
+        if len(set(hosts)) > 1:
+            stack.close()
         assert post_form(s3, run, "1", b"frame") == 204
 
 

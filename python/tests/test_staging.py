@@ -3,6 +3,7 @@
 import multiprocessing
 import os
 import threading
+import time
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
@@ -13,6 +14,7 @@ import pytest
 import zarr
 
 import chunkcast
+from chunkcast import _storing
 from chunkcast._storing import LocalFile
 
 
@@ -219,3 +221,24 @@ def test_of_two_folders_with_one_name_in_common_one_stores_nothing(client, run, 
 
     (winner,) = race("master", write, "a", "b")
     assert names(client, run) == [f"{winner}/data", "z/master"]
+
+
+@pytest.mark.parametrize("step", ["_read_back", "_send"])
+def test_no_transfer_begins_after_another_has_failed(tmp_path, step):
+    """In an outage each would take a timeout of its own. These files have no client to ask."""
+    begun, raised = threading.Barrier(2, timeout=20), []
+
+    def work(fails):
+        begun.wait()
+        if fails:
+            raise chunkcast.Transient("an outage")
+        while not _storing._team.errors:
+            time.sleep(0.01)
+        try:
+            getattr(_storing.LocalFile(None, "run/0", tmp_path), step)()
+        except Exception as error:
+            raised.append(type(error))
+
+    with pytest.raises(chunkcast.Transient):
+        _storing.in_threads(work, [True, False])
+    assert raised == [chunkcast.Closed]

@@ -178,3 +178,19 @@ def test_a_late_frame_is_found_though_no_name_showed_its_padding(client, run):
     frames = open_array(client, run, shape=(1,), dtype="u1", missing="fill")
     client.put(f"{run}/007", b"\7")
     assert frames[7].tolist() == [7]
+
+
+@pytest.mark.parametrize("route", ["put", "copy"])
+def test_a_repeated_call_stores_no_array_within_itself(fs, client, run, tmp_path, route):
+    make(tmp_path / "a", [1, 2, 3])
+    client.upload_folder(f"{run}/source", tmp_path / "a")
+    call, source = (fs.put, f"{tmp_path}/a") if route == "put" else (fs.copy, f"{run}/source")
+    # What a failed call leaves.
+    client.upload(f"{run}/scan/c/0", tmp_path / "a/c/0")
+    with pytest.raises(chunkcast.BadInput, match="end both paths with a slash"):
+        call(source, f"{run}/scan", recursive=True)
+    call(f"{source}/", f"{run}/scan/", recursive=True)
+    assert read(f"{run}/scan") == [1, 2, 3]
+    fs.pipe(f"{run}/other/notes", b"x")
+    call(source, f"{run}/other", recursive=True)
+    assert read(f"{run}/other/{os.path.basename(source)}") == [1, 2, 3]
