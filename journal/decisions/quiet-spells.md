@@ -12,7 +12,7 @@
 
 These were weighed, and only the last was built.
 
-**How it works.** An interval counts if both of its surveys found the cluster in service in one term, the run unchanged and unheld, and `tier` was not late. Full intervals go to a second sum, which counts only for the idlest run while the cluster is full, since some run must go.
+**How it works.** An interval counts if both of its surveys found the cluster in service in one term, the run unchanged and unheld, and `tier` was not late. Full intervals go to a second sum, which counts only for the idlest run while the cluster is full, since some run must go. If it cannot, the idlest of the next rule counts too.
 The sums lie beside the scrub's ledger, with the log's founding and each run's count. Losing the file only delays a seal. Evicting early loses nothing, so it still goes by the calendars for a run that this process has not seen change.
 
 **Cost.** The first `tier` of a cluster waits `archive_after_s` even for runs that are years old. While runs are quiet, it writes one small file at most 20 times in each `archive_after_s`.

@@ -115,16 +115,20 @@ pub async fn archive(
 }
 
 /// Writes or mends an evicted run's archive at `place`, and leaves the place that readers ask first.
+/// Any other run is left alone, since the record of an archive would close it.
 pub async fn add_place(
     client: &Client,
     run: &Run,
     (place, risks): (&Place, Risks),
     progress: Arc<Progress>,
-) -> Result<Archived, Error> {
+) -> Result<(), Error> {
     let store = prove(client, run, place).await?;
     let to = Target { store: &store, risks, is_first: false };
     let state = client.run_state(run.clone()).await?;
-    archive_sealed(client, state, to, Unreadable::Refuse, progress).await
+    if state.summary.stage == RunStage::Evicted {
+        archive_sealed(client, state, to, Unreadable::Refuse, progress).await?;
+    }
+    Ok(())
 }
 
 /// Those that the runs within this one have of their own, with the stages of those runs.

@@ -64,7 +64,7 @@ async fn has_a_mark(
 async fn look_for_archives(client: &Client, store: &Store) -> Result<(), Error> {
     // Many places may lie on one mount that hangs, and each would cost a timeout.
     let mut one_hangs = false;
-    for (name, recorded) in archives_by_place(client).await? {
+    for (name, recorded) in archives_by_place(client, store.place()).await? {
         let place = Place::parse(&name)?;
         if !matches!(place, Place::Folder(_)) {
             continue;
@@ -93,7 +93,11 @@ async fn look_for_archives(client: &Client, store: &Store) -> Result<(), Error> 
     Ok(())
 }
 
-async fn archives_by_place(client: &Client) -> Result<BTreeMap<String, Vec<Archived>>, Error> {
+/// Each at its first place, and at `own` if that is another of its places, whose mount the log may lack.
+async fn archives_by_place(
+    client: &Client,
+    own: &Place,
+) -> Result<BTreeMap<String, Vec<Archived>>, Error> {
     let (mut places, mut newest) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::new());
     for_each_archive(client, |it| _ = newest.insert(it.run.clone(), it.clone())).await?;
     for (run, ordered) in newest {
@@ -102,6 +106,9 @@ async fn archives_by_place(client: &Client) -> Result<BTreeMap<String, Vec<Archi
             state => state?.archive.filter(|it| it.run == run),
         };
         if let Some(archive) = in_force {
+            for other in archive.at_each_place().skip(1).filter(|it| it.place == own.to_string()) {
+                places.entry(other.place.clone()).or_default().push(other);
+            }
             places.entry(archive.place.clone()).or_default().push(archive);
         }
     }

@@ -7,14 +7,15 @@
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
-use chunkcast_archive::{Layout, Place, Store};
-use chunkcast_client::{Run, RunStage, RunSummary};
+use chunkcast_archive::{Layout, Place, Presence, Store};
+use chunkcast_client::{Client, Run, RunStage, RunSummary};
 use chunkcast_wire::Activity;
 use chunkcast_wire::plant::{Flaw, planted};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
+use crate::archiving::prove;
 use crate::policy::Rule;
 use crate::{Error, ledgers};
 
@@ -22,6 +23,8 @@ use crate::{Error, ledgers};
 pub const MAX_SAVED_SPELLS: usize = 32_768;
 /// A restart takes at most one over this of `archive_after` from a spell.
 const SAVES_PER_SPELL: u32 = 10;
+/// A new place is marked for a ledger only after a while, since its mount may come later than `tier`.
+const MAX_WAIT_TO_MARK: Duration = Duration::from_secs(600);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Spell {
@@ -160,12 +163,12 @@ pub struct Keeper {
 
 impl Keeper {
     /// With its task, which never ends.
-    pub fn new(rule: &Rule, timeout: Duration) -> (Keeper, impl Future<Output = ()> + use<>) {
+    pub fn new(client: &Client, rule: &Rule) -> (Keeper, impl Future<Output = ()> + use<>) {
         let (loaded, (current, to_save)) =
             (Arc::<Mutex<_>>::default(), watch::channel(Ledger::default()));
-        let (rule, slot) = (rule.clone(), loaded.clone());
+        let (client, rule, slot) = (client.clone(), rule.clone(), loaded.clone());
         let task = async move {
-            if let Err(error) = keep(&rule, timeout, &slot, to_save).await {
+            if let Err(error) = keep(&client, &rule, &slot, to_save).await {
                 tracing::warn!(
                     "a restart will begin the quiet spells of {} anew: {error}",
                     rule.runs
@@ -186,15 +189,15 @@ impl Keeper {
 }
 
 async fn keep(
+    client: &Client,
     rule: &Rule,
-    timeout: Duration,
     loaded: &Mutex<Option<(Ledger, Instant)>>,
     mut to_save: watch::Receiver<Ledger>,
 ) -> Result<(), Error> {
     // A bucket may keep every version of an object.
     let place = rule.archive.iter().find(|it| !it.contains("://")).unwrap_or(&rule.archive[0]);
     let (store, layout) =
-        (Store::open(Place::parse(place)?, timeout)?, Layout::of_rule(&rule.runs));
+        (Store::open(Place::parse(place)?, client.timeout())?, Layout::of_rule(&rule.runs));
     let (began, key) = (Instant::now(), layout.quiet_spells());
     let mut saved: Ledger = ledgers::load(&store, &key).await.unwrap_or_default();
     *loaded.lock().unwrap_or_else(PoisonError::into_inner) = Some((saved.clone(), Instant::now()));
@@ -204,8 +207,18 @@ async fn keep(
     while to_save.changed().await.is_ok() {
         let ledger = to_save.borrow_and_update().clone();
         if has_news(&saved, &ledger) {
-            // A place that has never taken an archive takes no ledger.
-            match ledgers::save(&store, (&layout, &key), &ledger).await {
+            let saving = async {
+                // A place that has never taken an archive lacks the mark, and takes no ledger without.
+                if let Some(quiet) = ledger.spells.first()
+                    && began.elapsed()
+                        >= (rule.archive_after / SAVES_PER_SPELL).min(MAX_WAIT_TO_MARK)
+                    && store.presence().await? == Presence::Unprepared
+                {
+                    prove(client, &quiet.run, store.place()).await?;
+                }
+                ledgers::save(&store, (&layout, &key), &ledger).await
+            };
+            match saving.await {
                 Ok(()) => saved = ledger,
                 Err(error) => {
                     tracing::debug!("the quiet spells of {} are not saved: {error}", rule.runs)

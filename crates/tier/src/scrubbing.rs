@@ -203,7 +203,7 @@ impl Scrubber {
     async fn mend(&self, ArchiveAt { run, place }: &ArchiveAt) -> Result<(), Error> {
         let (place, progress) =
             (existing(&self.client, place).await?, self.metrics.progress.clone());
-        add_place(&self.client, run, (&place, self.rule.risks()), progress).await.map(drop)
+        add_place(&self.client, run, (&place, self.rule.risks()), progress).await
     }
 
     /// It also takes over the findings that only `status` has, so that they go once they are mended.

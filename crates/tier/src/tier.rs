@@ -36,7 +36,7 @@ struct Candidate {
     watch: Watch,
     /// Since its last commit.
     age: Duration,
-    /// No run has gone longer without a commit or a hold.
+    /// No run that can make room has gone longer without a commit or a hold.
     is_idlest: bool,
     /// This process has found it at every place of its rule.
     is_placed: bool,
@@ -124,7 +124,7 @@ impl Tier {
         use chunkcast_client::Error::{Denied, Stopped};
         let mut tasks = JoinSet::new();
         for (number, rule) in self.policy.rules.iter().enumerate() {
-            let (keeper, keeping) = Keeper::new(rule, self.client.timeout());
+            let (keeper, keeping) = Keeper::new(&self.client, rule);
             self.keepers.push(keeper);
             tasks.spawn(keeping);
             if !rule.scrub_every.is_zero() {
@@ -179,7 +179,7 @@ impl Tier {
 
         let mut earlier =
             BTreeMap::from_iter(self.candidates.drain(..).map(|it| (it.summary.run.clone(), it)));
-        let mut idlest = None;
+        let mut idlest = vec![None; self.policy.rules.len()];
         for (run, (summary, rule)) in found {
             let is_held = summary.stage == RunStage::Open && holds.protects(&run);
             let (watch, is_placed) = match earlier.remove(&run) {
@@ -192,7 +192,7 @@ impl Tier {
             let by_calendar =
                 summary.last_commit.and_then(|it| calendar.duration_since(it.into()).ok());
             let rank = (watch.idle_for(now, by_calendar), std::cmp::Reverse(summary.last_commit));
-            idlest = idlest.max((!is_held).then_some((rank, self.candidates.len())));
+            idlest[rule] = idlest[rule].max((!is_held).then_some((rank, self.candidates.len())));
             let findings = status.damaged_archives.iter().filter(|it| it.run == run);
             let (findings, age) =
                 (findings.map(|it| it.place.clone()).collect(), watch.age(now, by_calendar));
@@ -206,7 +206,17 @@ impl Tier {
                 findings,
             });
         }
-        idlest.inspect(|&(_, place)| self.candidates[place].is_idlest = true);
+        // A rule whose idlest run cannot go yet, or fails to, holds up no other rule.
+        idlest.sort();
+        for (_, at) in idlest.into_iter().rev().flatten() {
+            let it = &mut self.candidates[at];
+            it.is_idlest = true;
+            let is_due = it.summary.stage != RunStage::Open
+                || it.watch.spell.in_service >= self.policy.rules[it.rule].archive_after;
+            if is_due && !self.failures.contains_key(&it.summary.run) {
+                break;
+            }
+        }
         self.has_surveyed = true;
         self.hand_spells_on(&status, interval);
         self.candidates.sort_by_key(|it| it.summary.last_commit);
