@@ -24,6 +24,7 @@ pub async fn await_all(
     lost: &Losses,
 ) -> Result<ClusterStatus, Failure> {
     let (mut busy_at, mut told_at, mut offered) = (asking.now(), asking.now(), Offered::default());
+    let began = asking.now();
     loop {
         let status = log.status().await?;
         // Whoever can answer a roll call does so at once.
@@ -33,6 +34,9 @@ pub async fn await_all(
             }
             asking.pause().await;
             continue;
+        }
+        if asking.now() - began >= STOPPED_SERVERS_WITHIN && needs_an_empty_disk(&status) {
+            return Ok(status);
         }
         offered.watch(&status.seats);
         let doing = match work_in_progress(&status, &offered.failed) {
@@ -84,6 +88,14 @@ pub async fn await_all(
         }
         asking.pause().await;
     }
+}
+
+/// No report begins before the log's first entry is firm. That may need a server whose disk has voted in the
+/// election, and is refused as empty since its index was rebuilt.
+fn needs_an_empty_disk(status: &ClusterStatus) -> bool {
+    let catalogue = &status.custody.catalogue;
+    let mut missing = status.custody.recovery.iter().flat_map(|it| &it.missing_disks);
+    !catalogue.is_established() && missing.any(|(server, _)| catalogue.unsynced.contains(server))
 }
 
 async fn describe_some(asking: &Asking, status: &ClusterStatus, some: &[ServerId]) -> Vec<Server> {

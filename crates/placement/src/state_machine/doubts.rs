@@ -466,7 +466,10 @@ impl StateMachine {
                     if self.doubts.0.short_runs.within(ids).next().is_some() {
                         self.doubts.change().short_runs.take_within(ids);
                     }
-                    if is_freed && self.doubts.0.decisions.within(ids).next().is_some() {
+                    // In an evicted run, a decision still keeps the unmarked copies that the archive may lack.
+                    let is_over =
+                        is_freed && (!self.runs_version_2() || records.is_retired(run)?);
+                    if is_over && self.doubts.0.decisions.within(ids).next().is_some() {
                         self.doubts.change().decisions.take_within(ids);
                     }
                     break;
