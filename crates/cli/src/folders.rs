@@ -3,6 +3,7 @@
 //! A file's path within the folder follows the run in its ID. The same command again resumes: `get`
 //! leaves the files that it has already, and `put` comes to those that the cluster has last.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
@@ -108,20 +109,24 @@ pub fn put(
     let at_once = AtomicUsize::new(MAX_GROUP_FILES);
     let upload = Upload { store, options, looks: &lock(&looks), summary, at_once };
     let most = if how.jobs.is_some() { 1 } else { MAX_GROUP_FILES.min(files.len() / copying.jobs) };
-    let recorded = Mutex::new(Vec::new());
-    let untried = groups(files.iter(), most, |it| it.stamp.size).map(|group| Ok((group, false)));
-    let outcome = for_each(untried, &mut copying.jobs, |(group, is_new)| {
-        if !std::mem::replace(is_new, true) {
-            let lookups = group.iter().map(|file| store.client().locate(file.id.clone()));
-            let mut located = block_on(join_all(lookups)).into_iter();
-            let is_recorded = |_: &mut _| located.next().is_some_and(|it| it.is_ok());
-            lock(&recorded).extend(group.extract_if(.., is_recorded));
-        }
-        upload.write(group, true)
-    });
-    // A record does not show that its holders are alive, and the user may delete the folder next.
-    // Only a write has three holders confirm their copies.
-    let outcome = outcome.and_then(|()| {
+    let mut turns = BTreeMap::<_, Vec<_>>::new();
+    for file in &files {
+        turns.entry(turn_of(&file.id)).or_default().push(file);
+    }
+    let outcome = turns.into_values().try_for_each(|turn| {
+        let recorded = Mutex::new(Vec::new());
+        let untried = groups(turn.into_iter(), most, |it| it.stamp.size).map(|it| Ok((it, false)));
+        for_each(untried, &mut copying.jobs, |(group, is_new)| {
+            if !std::mem::replace(is_new, true) {
+                let lookups = group.iter().map(|file| store.client().locate(file.id.clone()));
+                let mut located = block_on(join_all(lookups)).into_iter();
+                let is_recorded = |_: &mut _| located.next().is_some_and(|it| it.is_ok());
+                lock(&recorded).extend(group.extract_if(.., is_recorded));
+            }
+            upload.write(group, true)
+        })?;
+        // A record does not show that its holders are alive, and the user may delete the folder next.
+        // Only a write has three holders confirm their copies.
         let recorded = std::mem::take(&mut *lock(&recorded));
         let groups = groups(recorded.into_iter(), most, |it| it.stamp.size).map(Ok);
         for_each(groups, &mut copying.jobs, |group| upload.write(group, false))
@@ -134,6 +139,13 @@ pub fn put(
         ))),
     });
     copying.report(outcome, json)
+}
+
+/// Zarr takes an absent chunk for one of fill values, so what names chunks goes last, deepest first.
+fn turn_of(id: &ChunkId) -> Option<Reverse<usize>> {
+    let (folder, name) = id.as_str().rsplit_once('/')?;
+    matches!(name, "zarr.json" | ".zarray" | ".zgroup" | ".zmetadata")
+        .then(|| Reverse(folder.matches('/').count()))
 }
 
 /// Each has one file at least.

@@ -106,7 +106,7 @@ impl Stopper {
         }
     }
 
-    /// Unmounts the folder, even if it is in use, unless Zarr has read it. Returns whether it has.
+    /// Unmounts the folder, even if it is in use, unless Zarr may have read it. Returns whether it has.
     pub fn unmount(self) -> io::Result<bool> {
         let stays = self.state.has_served_zarr.load(Relaxed);
         if stays { Ok(false) } else { self.point.unmount().map(|()| true) }
@@ -125,6 +125,8 @@ impl Mount {
             .enable_all()
             .build()?;
         let state = Arc::new(State::new(client, options));
+        // Zarr may have opened an array in the dead mount, and reads its metadata only once.
+        state.has_served_zarr.store(point.has_dead_mount, Relaxed);
 
         let mut config = Config::default();
         let name = || FILE_SYSTEM.to_owned();

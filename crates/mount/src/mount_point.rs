@@ -19,7 +19,7 @@ const CLOSED: u32 = 0;
 
 pub struct MountPoint {
     path: PathBuf,
-    has_dead_mount: bool,
+    pub(crate) has_dead_mount: bool,
 }
 
 fn set_mode(folder: &OwnedFd, mode: u32) -> io::Result<()> {

@@ -166,8 +166,17 @@ impl Reader {
     /// Whether HDF5 may follow this file's links to others, and take a failure there for zeros.
     pub async fn may_be_hdf5(&self, file: &OpenFile) -> bool {
         let Content::File(ranges) = &file.content else { return false };
-        let head = ranges.read(0..HDF5_SIGNATURE.len() as u64).await;
-        head.map_or_else(|it| it.is_transient(), |it| it.concat() == HDF5_SIGNATURE)
+        // A user block of 512 bytes, or of a larger power of two, may come first.
+        let starts = std::iter::once(0).chain((9..u64::BITS).map(|power| 1 << power));
+        let length = HDF5_SIGNATURE.len() as u64;
+        for start in starts.take_while(|start| start + length <= file.content.size()) {
+            match ranges.read(start..start + length).await {
+                Ok(bytes) if bytes.concat() == HDF5_SIGNATURE => return true,
+                Ok(_) => {}
+                Err(error) => return error.is_transient(),
+            }
+        }
+        false
     }
 
     /// All of `range` that lies in the file, or an error. HDF5 would take a short read for zeros.

@@ -25,12 +25,33 @@ pub struct GapScan {
     pub series: BTreeMap<(String, String), Series>,
     /// Numbers of several shapes together, in case those are one series whose text varies. They
     /// would repeat the gaps of the series, so they count only if those have none.
-    pools: BTreeMap<(String, usize), Indices>,
-    /// The same for each scan by itself, since one scan fills the gaps of another in `pools`. They count
-    /// only if those have none either.
-    scans: BTreeMap<(String, usize), Indices>,
+    pools: BTreeMap<(String, usize), Pool>,
     /// A name of a shape to which `--expect` could not be applied, and its likeliest pattern.
     pub ambiguous: Option<(String, String)>,
+}
+
+#[derive(Default)]
+struct Pool {
+    indices: Indices,
+    names: u64,
+    /// The same for each scan by itself, since one scan fills the gaps of another. They count only if
+    /// no pool has gaps.
+    scans: BTreeMap<String, Indices>,
+}
+
+impl Pool {
+    fn add(&mut self, value: u64, scan: Option<String>) {
+        self.indices.add(value);
+        self.names += 1;
+        if let Some(scan) = scan {
+            self.scans.entry(scan).or_default().add(value);
+        }
+    }
+
+    /// If no number comes twice, then one counter runs through all the names.
+    fn has_scans(&self) -> bool {
+        self.indices.count < self.names
+    }
 }
 
 pub struct Series {
@@ -46,23 +67,20 @@ impl GapScan {
         series.expected = widen(&series.expected, &(index..=index));
     }
 
-    fn add_to_pools(&mut self, name: &Name, positions: impl Iterator<Item = usize>) {
+    fn add_to_pools(
+        &mut self,
+        name: &Name,
+        positions: impl Iterator<Item = usize>,
+        scan_at: impl Fn(usize) -> Option<String>,
+    ) {
         let shape = name.shape();
         for position in positions {
             let before: Vec<_> = shape.split('\0').take(position + 1).collect();
             let pool = (format!("{}#*", before.join("*")), 0);
-            self.pools.entry(pool).or_default().add(name.numbers[position].value);
-        }
-    }
-
-    /// A scan is told by all that comes before a number.
-    fn add_to_scans(&mut self, name: &Name, grid: &Grid, positions: &[usize]) {
-        for &position in positions {
-            let earlier = grid.sides[..position].iter().map(|it| it.values.count);
-            if position > 0 && earlier.fold(1, u64::saturating_mul) <= MAX_SCANS {
-                let Number { start, value, .. } = name.numbers[position];
-                self.scans.entry((format!("{}#*", &name.text[..start]), 0)).or_default().add(value);
-            }
+            self.pools
+                .entry(pool)
+                .or_default()
+                .add(name.numbers[position].value, scan_at(position));
         }
     }
 
@@ -70,8 +88,8 @@ impl GapScan {
     fn add_irregular(&mut self, name: &Name, positions: &[usize]) {
         for &position in positions {
             let value = name.numbers[position].value;
-            self.pools.entry((IRREGULAR.into(), position)).or_default().add(value);
-            self.scans.entry((name.loose_pattern(position), position)).or_default().add(value);
+            let pool = self.pools.entry((IRREGULAR.into(), position)).or_default();
+            pool.add(value, Some(name.loose_pattern(position)));
         }
     }
 
@@ -120,6 +138,13 @@ impl Grid {
 
     fn varies(&self, position: usize) -> bool {
         self.sides[position].values.count > 1
+    }
+
+    /// A scan is told by all that comes before a number.
+    fn scan_at(&self, name: &Name, position: usize) -> Option<String> {
+        let earlier = self.sides[..position].iter().map(|it| it.values.count);
+        (position > 0 && earlier.fold(1, u64::saturating_mul) <= MAX_SCANS)
+            .then(|| format!("{}#*", &name.text[..name.numbers[position].start]))
     }
 
     /// The numbers that could be an index.
@@ -190,8 +215,7 @@ fn place(gap_scan: &mut GapScan, name: &Name, grid: &Grid, expect: Option<&Range
     let (shape, values) = (name.shape(), name.values());
     let positions = grid.positions(name);
     let Some(&last) = positions.iter().max_by_key(|&&it| grid.varies(it)) else { return };
-    gap_scan.add_to_pools(name, positions.iter().copied());
-    gap_scan.add_to_scans(name, grid, &positions);
+    gap_scan.add_to_pools(name, positions.iter().copied(), |it| grid.scan_at(name, it));
     if !grid.varies(last) && expect.is_none() {
         gap_scan.add_irregular(name, &positions);
         return gap_scan.add(IRREGULAR.into(), "", values[last], values[last]..=values[last]);
@@ -244,7 +268,11 @@ fn find_by_pattern(
         apart.add(name.pattern(index, |_| false), &name.shape(), value, pooled.expected.clone());
         if let Some(grid) = grids.get(&name.shape()) {
             apart.add_other_sides(name, grid, index);
-            apart.add_to_pools(name, grid.positions(name).into_iter().filter(|&it| it != index));
+            apart.add_to_pools(
+                name,
+                grid.positions(name).into_iter().filter(|&it| it != index),
+                |_| None,
+            );
         }
     })?;
     Ok(apart)
@@ -259,10 +287,14 @@ pub fn gaps_of(gap_scan: &GapScan) -> Vec<Gap> {
     for ((pattern, _), Series { indices, expected }) in &gap_scan.series {
         gaps.extend(in_series(pattern, indices, Some(expected.clone())));
     }
-    for pools in [&gap_scan.pools, &gap_scan.scans] {
-        if gaps.is_empty() {
-            gaps.extend(pools.iter().flat_map(|(key, pool)| in_series(&key.0, pool, None)));
-        }
+    let pools = &gap_scan.pools;
+    if gaps.is_empty() {
+        gaps.extend(pools.iter().flat_map(|(key, pool)| in_series(&key.0, &pool.indices, None)));
+    }
+    if gaps.is_empty() {
+        let scans = pools.values().filter(|it| it.has_scans()).flat_map(|it| &it.scans);
+        gaps.extend(scans.flat_map(|(pattern, indices)| in_series(pattern, indices, None)));
+        gaps.sort_by(|one, other| one.series.cmp(&other.series));
     }
     gaps
 }

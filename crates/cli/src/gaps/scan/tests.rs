@@ -71,6 +71,8 @@ fn no_scan_fills_the_gap_of_another_whose_names_have_random_text() {
 fn a_whole_run_raises_no_alarm() {
     assert_eq!(gaps("x_7_master.h5 x_7_data_01.h5 x_7_data_02.h5 notes", None, None), "");
     assert_eq!(gaps("s1/1 s1/2 s1/3 s2/1 s2/2 s2/3", None, None), "");
+    assert_eq!(gaps("l/a_1 r/b_2 l/c_3 r/d_4", None, None), "");
+    assert_eq!(gaps("host1_1_a host2_2_b host1_3_c host2_4_d", None, None), "");
 }
 
 #[test]
