@@ -100,6 +100,10 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [`tier` sealed a series while `series put` gathered its pipe](archive/bug-tier-seals-a-series-under-series-put.md)
 - [`tier` sealed the runs that a full cluster had stopped, as soon as room returned](archive/bug-tier-seals-a-waiting-run-when-room-returns.md)
 - [`unpack` stopped at a damaged page of the index](archive/bug-unpack-stops-at-a-damaged-index-page.md)
+- [A `tier` that restarted often never sealed a run at a new place](archive/bug-restarted-tier-never-seals-at-a-new-place.md)
+- [A mend wrote beneath the mount point of a second place](archive/bug-mend-writes-beneath-a-second-places-mount.md)
+- [The scrub archived a live, held run](archive/bug-scrubber-archives-a-live-held-run.md)
+- [`tier` freed nothing if it started on a full cluster](archive/bug-tier-started-on-a-full-cluster-frees-nothing.md)
 
 ## Consensus
 
@@ -387,6 +391,8 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [`put` stored a remote file up to its bad sector](interfaces/bug-put-stores-a-remote-file-up-to-its-bad-sector.md)
 - [`series get` held thousands of large frames after small ones](interfaces/bug-series-get-holds-thousands-of-frames.md)
 - [s3fs-fuse bound an ID to the first 5 GiB of a larger file](interfaces/bug-s3-mount-binds-the-first-5-gib.md)
+- [A killed `put` of a folder showed a Zarr array with zeros](interfaces/bug-killed-put-shows-an-array-with-zeros.md)
+- [`ls --missing` found gaps in a whole run](interfaces/bug-missing-finds-gaps-in-a-whole-run.md)
 
 ## Laboratory
 
@@ -426,6 +432,8 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [The soak's mount gave errors with no cause, and its memory crept](mount/bug-soak-has-unexplained-errors.md)
 - [Time and memory outgrow the job](mount/bug-time-and-memory-outgrow-the-job.md)
 - [`RUN.h5` cannot be mapped, and `cp` skips a running one](mount/bug-series-cannot-be-mapped-or-copied.md)
+- [A stop gave zeros to a master with a user block](mount/bug-master-with-a-user-block.md)
+- [The second restart gave Zarr zeros](mount/bug-second-restart-gives-zarr-zeros.md)
 
 ## Network
 
@@ -573,6 +581,10 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [`fs.put` stored an array without an unreadable folder](python/bug-fs-put-stores-an-array-without-an-unreadable-folder.md)
 - [`open_master` gave zeros with no descriptor free](python/bug-open-master-gives-zeros-at-the-descriptor-limit.md)
 - [`open_master` read a namesake](python/bug-open-master-reads-a-namesake.md)
+- [A failed `fs.put` in a transaction stored half an array](python/bug-failed-copy-in-a-transaction.md)
+- [A staging waited out its timeouts in turn](python/bug-staging-waits-out-timeouts-in-turn.md)
+- [The retry of `fs.put` stored an array within its own folder](python/bug-retried-put-stores-an-array-in-itself.md)
+- [The second await of a failed call succeeded](python/bug-second-await-succeeds.md)
 
 ## Recovery
 
@@ -695,6 +707,8 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [`salvage` could not put back a pack in the middle of a chain](recovery/bug-salvage-cannot-put-back-a-pack.md)
 - [`salvage` missed what a shortened journal no longer named](recovery/bug-salvage-misses-what-a-short-journal-lacks.md)
 - [The chunks of barred disks do not come back with them (open)](recovery/bug-barred-disks-never-return.md)
+- [A last copy with no mark was deleted after its run's eviction](recovery/bug-eviction-deletes-late-unmarked-copies.md)
+- [`recover` waited for ever beside a rebuilt index](recovery/bug-recover-waits-for-ever-beside-a-rebuilt-index.md)
 
 ## Security
 

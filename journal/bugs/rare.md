@@ -10,7 +10,10 @@ None of these loses data or gives wrong bytes. [The known issues](../../docs/ref
 | With `copysets` on, a rack is off, no copyset is left, three voters run, and [one has no working store](consensus/bug-copysets-need-every-voters-store.md). Writes and healing wait. Letting any three servers vouch was built for the default, but would void what this setting promises. | Start the rack, or mend that disk. |
 | Something else has filled a disk, and a retired run [shares its segments with chunks that stay](storage/bug-full-disk-keeps-shared-segments.md). That disk frees nothing if the run's chunks are under 8 kB, or its file system punches no holes. Holes are the only remedy that was built, since moving the other chunks takes room. | Free a few megabytes on it. |
 | After `recover`, `follow --count N --cursor LAST` [never gets past](archive/bug-batches-never-pass-an-evicted-run.md) more than N chunks that a later eviction brings back, or that a kept table lacks. It warns of repeats. Cursors that hash the IDs mended the other evicted runs, but have no room for a commit's number too. | Leave out `--count` until the follower has passed them. |
-| A run is evicted to its own archive, and that is lost. After a `recover`, [the run around it cannot be evicted](archive/bug-dead-inner-archive-wedges-its-outer-run.md) to an archive that has its chunks. That was mended only for a log that was never recovered. | Read it with `archived get`. Restore the lost archive from a backup. |
+| A run is evicted to its own archive, and that is lost. After a `recover`, [the run around it cannot be evicted](archive/bug-dead-inner-archive-wedges-its-outer-run.md) to an archive that has its chunks. That was mended only for a log that was never recovered. † | Read it with `archived get`. Restore the lost archive from a backup. |
+| The cluster is full, and one run [always fails to be archived](archive/bug-tier-started-on-a-full-cluster-frees-nothing.md). `tier` seals no open run of that rule. † | Mend that failure, or seal runs by hand. |
+| `tier` [never runs for a tenth of `archive_after_s`](archive/bug-restarted-tier-never-seals-at-a-new-place.md), or 10 minutes, and its rule's folder has no archive yet. It seals nothing. † | Let it run, or archive one run there by hand. |
+| While a client of 0.3.0 holds runs and voters are away, `tier` [can still wait over 30 s](archive/bug-tier-waits-for-voters-that-are-away.md). † | Upgrade the client. |
 | Most servers go [in the moment after `upgrade finish` has asked them](consensus/bug-going-back-after-a-failed-finish.md), and it fails. The earlier release then takes no write. † | Do not go back. Repeat `finish`. |
 | After a `recover` with a disk missing, [over 2,097,152 runs are doubtful](recovery/bug-many-runs-close-the-cluster.md), and new runs wait with them. One new run does so if [a holder of its uncommitted first chunk restarts in mid-report](recovery/bug-new-run-turns-doubtful.md). † | Bring the disk back, or decide with `recover`. |
 | A forced `recover` on a stale server leaves [two logs with one count](recovery/bug-recover-waits-without-saying-why.md), and neither works. † | Do as `recover` says. |
@@ -34,6 +37,8 @@ None of these loses data or gives wrong bytes. [The known issues](../../docs/ref
 | One NAT token [proves any alias](security/bug-one-key-evicts-all-routes.md), and a chain passes a batch on before its key's prefixes are checked. That costs only traffic. † | Revoke the key. |
 | Data folders on datasets that share a pool [each count all its free space](storage/bug-folders-on-one-disk-count-its-space-twice.md). Folders on one device share theirs, but each dataset is a device of its own. † | Use one folder in each pool. |
 | A whole series has [inner files with sparse numbers](interfaces/bug-missing-fails-a-series-with-sparse-files.md), such as previews. `ls --missing` calls those gaps, and exits 3. Names cannot tell them from a run that lost files. | Use `series missing`. |
+| Two scans have names with random text, and one's numbers fill the other's gap exactly. `ls --missing` [takes them for one whole run](interfaces/bug-missing-finds-gaps-in-a-whole-run.md). † | Check each scan by itself. |
+| A rule's place was mistyped. [Its finding for an open run](archive/bug-tier-forgets-a-place-that-failed.md) stays after the policy is corrected, and `scrub --archives` exits 4. † | Archive that run. |
 | The writes of a cut's first 1.7 s [can say `busy`](consensus/bug-busy-in-a-slow-minority.md) in place of `no-majority`, if the voters were slow before it, or servers on the writer's side restart just then. Demanding a newer sign of life was tried, and blamed slow majorities for cuts. | Retry them. |
 | With an `mtu` under 1500 on a network that passes no fragments, a limited key whose certificate is [over 1,173 bytes](transport/bug-control-packets-exceed-the-mtu.md) cannot write. † | Issue it with fewer prefixes. |
 | An S3 upload races for a quota's last room, or its list of parts does not fit. It is refused, but [can leave its metadata](interfaces/bug-s3-refused-uploads-use-up-the-quota.md), which counts against the quota. The gateway asks for room first, but the log reserves none. | Raise the quota. |
@@ -43,7 +48,7 @@ None of these loses data or gives wrong bytes. [The known issues](../../docs/ref
 
 | What happens | What to do |
 |---|---|
-| The ports of two leaders in turn, and of a follower, [drop large packets](consensus/bug-second-choked-leader-stalls-ten-seconds.md), as in a change of MTU. Writes stall for 1 to 3 s, and now and then for over 5. | Change one voter's port at a time, 15 s apart. |
+| The ports of two leaders in turn, and of a follower, [drop large packets](consensus/bug-second-choked-leader-stalls-ten-seconds.md), as in a change of MTU. Writes stall for 1 to 3 s, and now and then for over 5. † | Change one voter's port at a time, 15 s apart. |
 | On hosts with full cores, for 5 to 10 s after a power cut, [writes of 4 MB take 2 to 5 s](../runs/outside-check-runs.md#after-the-senders-one-judge-on-4b736d4b), and some end as `busy`. † | Give writers buffers that last that long. |
 | On such hosts, a new client's call [can end up to 3.5 s after its timeout](../runs/outside-check-runs.md). A read can say `unavailable` in place of `busy`. Of two writers that put the same bytes under one ID at once, one can end as `busy`. † | Retry it. |
 | A chunk is [larger than each disk's part of `disk_gb`](storage/bug-chunk-fits-no-disk.md). It is sent again until its timeout, and not refused for want of space. † | Raise `disk_gb`. |

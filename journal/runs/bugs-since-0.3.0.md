@@ -3,25 +3,25 @@
 | | Bugs | Mended | In part | Tried | Impossible | Not reached |
 |---|---|---|---|---|---|---|
 | Shown on 0.3.0 | 144 | 123 | 14 | 0 | 0 | 7 |
-| Known before | 86 | 17 | 25 | 3 | 9 | 32 |
-| Found since | 42 | 25 | 2 | 0 | 0 | 15 |
-| **All** | 272 | 165 | 41 | 3 | 9 | 54 |
+| Known before | 86 | 16 | 26 | 3 | 9 | 32 |
+| Found since | 42 | 35 | 6 | 0 | 0 | 1 |
+| **All** | 272 | 174 | 46 | 3 | 9 | 40 |
 
 - **Shown on 0.3.0:** independent tests of b3e04c9d, each with a script. The names are those scripts', and two that `=` joins are one bug. Many are now cases in `scripts/repro`.
 - **Known before:** what the manual, the journal and the tests of b3e04c9d admitted. One entry can hold several bugs of a kind.
-- **Found since:** independent tests of 0.3.0 and of the fixes. The fixes themselves caused the 14 that are marked ‡, of which 6 are mended.
+- **Found since:** independent tests of 0.3.0 and of the fixes. The fixes themselves caused the 14 that are marked ‡, of which 11 are mended, and the rest in part.
 
 *In part* means that a case of the same bug is left, even if its script now passes. *Tried* means that an attempt did not end in a fix, and *impossible* that none can exist.
 [The known issues](../../docs/reference/known-issues.md) and [the rare bugs](../bugs/rare.md) say what to do about all that is left. [Each bug's file](../bugs/README.md) has its cause and its test.
 
 | | Bugs | Mended | In part | Tried | Impossible | Not reached |
 |---|---|---|---|---|---|---|
-| Recovery and the catalogue | 56 | 35 | 8 | 2 | 2 | 9 |
+| Recovery and the catalogue | 56 | 37 | 8 | 2 | 2 | 7 |
 | Ingest at its limits | 34 | 13 | 9 | 0 | 1 | 11 |
 | The receiver | 21 | 15 | 4 | 0 | 2 | 0 |
-| Archives, holds and tier | 32 | 25 | 2 | 0 | 0 | 5 |
-| The mount, S3 and the commands | 48 | 35 | 7 | 0 | 2 | 4 |
-| Python | 35 | 27 | 1 | 1 | 0 | 6 |
+| Archives, holds and tier | 32 | 25 | 6 | 0 | 0 | 1 |
+| The mount, S3 and the commands | 48 | 38 | 8 | 0 | 2 | 0 |
+| Python | 35 | 31 | 1 | 1 | 0 | 2 |
 | Addresses and keys | 19 | 10 | 1 | 0 | 2 | 6 |
 | Status, alerts and runbooks | 11 | 2 | 1 | 0 | 0 | 8 |
 | Groups and upgrades | 4 | 3 | 1 | 0 | 0 | 0 |
@@ -35,11 +35,11 @@ A state is the word of whoever made the fix. Most fixes have a test that was see
 - `rebuilding-starves-writers` was mended in the simulator. Its script was not run again, and neither were 600 servers.
 - `small-chunks-make-an-overloaded-cluster-store-no-frame` passes alone. On crowded cores it failed, which was not traced.
 - The script of `recover-founds-on-a-server-of-the-old-release` was not run again. Those of four other bugs of recovery passed as adapted copies.
-- Three scripts cannot pass, since a wait or a refusal is now the right answer: `callers-of-one-path-time-out-in-turn`, `retried-read-in-the-mount-gives-another-frames-pixels` and `late-pack-behind-a-gap-is-not-found`. Variants took their place.
+- Four scripts cannot pass, since a wait or a refusal is now the right answer: `callers-of-one-path-time-out-in-turn`, `retried-read-in-the-mount-gives-another-frames-pixels`, `retried-fs-put-stores-an-array-in-itself` and `late-pack-behind-a-gap-is-not-found`. Other tests took their place.
 - Three bugs of Python were mended by no longer allowing the old releases of fsspec, h5py and Zarr that show them.
 - Recovery met 500 new seeds of disasters, not the 10,000 that were planned. Three failed by the simulated operator's fault, and one of those stories is not mended.
 - The mount was not tested without root, and the soak no longer reads series' files through it.
-- The model of recovery has a new excuse, `has_looked_new`, that is wider than [limit C2](../../docs/operate/disasters.md#what-no-recovery-can-do). The receiver's simulation had its new faults narrowed three times after seeds failed. The new tests of overload got lower bounds for single cases after they failed.
+- The model of recovery has a new excuse, `has_looked_new`, and [limit C2](../../docs/operate/disasters.md#what-no-recovery-can-do) was widened to match it. The receiver's simulation had its new faults narrowed three times after seeds failed. The new tests of overload got lower bounds for single cases after they failed.
 
 ## What the independent tests found to hold
 
@@ -52,7 +52,7 @@ These ran on real processes on one machine, with checkers of their own.
 - **`tier`** sealed none of 207 held runs through an upgrade, kills and pauses. Either of two places alone served every chunk.
 - **Voters' addresses** were changed in 48 drawn ways, and each cluster was healthy within 2 s. Revocations and holds outlast an upgrade, and both releases' receivers can share a detector.
 
-The tests of the fixes left out an old ZeroMQ, lost packets at the receiver, s3fs-fuse, buckets, full or hung disks during a recovery, and rebuilding beside heavy ingest.
+The tests of the fixes left out an old ZeroMQ, lost packets at the receiver, s3fs-fuse, buckets, full or hung disks during a recovery, and rebuilding beside heavy ingest. The fixes of what they found had no independent test in turn.
 
 ## Recovery and the catalogue
 
@@ -60,7 +60,7 @@ The tests of the fixes left out an old ZeroMQ, lost packets at the receiver, s3f
 |---|---|---|---|
 | `disk-that-returns-in-more-data-ends-the-doubt-unread`, `upgrade-gives-up-copies-with-older-marks`, `seal-refuses-copies-with-older-marks`, `adopt-deletes-the-last-copies-of-a-reindexed-disk`, `salvage-cannot-put-back-a-pack`, `report-puts-empty-packs-into-a-new-series`, `salvaged-large-file-becomes-its-manifest`, `put-back-by-prefix-leaves-out-parts`, `reopen-undoes-the-adopt-beside-it`, `given-up-frame-is-not-found`, `drained-half-stops-all-orders` = `drained-servers-stop-all-orders`, `upgrade-waits-for-servers-drained-long-ago`, `rotten-table-is-chosen-by-every-recover`, `recover-founds-on-a-server-of-the-old-release`, `failed-evict-makes-a-run-unreadable`, `returning-disk-makes-new-runs-doubtful`, `folder-marker-defeats-run-depth`, `retired-inner-run-keeps-its-sealed-outer-run-doubtful`, `disk-that-missed-the-upgrade-is-never-found`, `late-server-keeps-an-evicted-run` = `eviction-after-recover-leaves-unexplained-copies`, `copied-folder-grows-the-catalogue-for-ever`, `finish-waits-for-a-drained-server` | 0.3.0 | 22 mended | |
 | A decision voids the marks of absent holders; a table with no marker is ignored; a filler counts towards a seal; `--lost` bars a server's unnamed disks; a decision covers a namesake, and `--run-depth` cuts an array; a kept table hides an order; followers pass over chunks that only an archive has; a server follows a log before it has saved the map | before | 8 mended | |
-| `drain-releases-a-server-with-withheld-last-copies`, `failed-founding-shuts-existing-groups`, `late-pack-behind-a-gap-is-not-found` ‡, `recover-lost-resumes-a-restored-log`, `salvage-misses-what-a-short-journal-lacks` | since | 5 mended | |
+| `drain-releases-a-server-with-withheld-last-copies`, `eviction-deletes-late-unmarked-copies`, `failed-founding-shuts-existing-groups`, `late-pack-behind-a-gap-is-not-found` ‡, `recover-lost-resumes-a-restored-log`, `recover-waits-for-ever-beside-a-rebuilt-index`, `salvage-misses-what-a-short-journal-lacks` | since | 7 mended | |
 | `retry-of-a-readable-chunk-is-told-sealed` | 0.3.0 | in part | `locate` still gives an evicted chunk's generation |
 | `new-run-turns-doubtful-during-recover` | 0.3.0 | in part | Not if a holder of its uncommitted first chunk restarts in mid-report |
 | `many-runs-close-the-cluster-after-recover` | 0.3.0 | in part | The limit only rose, from 131,072 runs to 2,097,152 |
@@ -79,9 +79,7 @@ The tests of the fixes left out an old ZeroMQ, lost packets at the receiver, s3f
 | Too few voters are left to elect a leader | before | not reached | A safe wait, left on purpose |
 | `follow --count` and an outer run's eviction stick after `recover` | before | not reached | |
 | Writes wait after a power cut until all are back | before | not reached | A safe wait, left on purpose |
-| `eviction-deletes-late-unmarked-copies` | since | not reached | |
 | `hung-disk-takes-its-servers-vote-on-orders` | since | not reached | |
-| `recover-waits-for-ever-beside-a-rebuilt-index` | since | not reached | |
 
 ## Ingest at its limits
 
@@ -129,15 +127,15 @@ The tests of the fixes left out an old ZeroMQ, lost packets at the receiver, s3f
 | Bug | Of | State | Remark |
 |---|---|---|---|
 | `tier-seals-a-series-under-series-put`, `mend-drops-a-run-retired-meanwhile`, `move-leaves-a-retired-runs-archive-behind`, `tier-evicts-to-a-place-that-its-rule-does-not-name`, `retire-says-that-it-deletes-no-chunk`, `limited-key-holds-every-beamlines-runs`, `refused-puts-stop-tier-for-ever`, `follower-of-a-damaged-archive-never-ends`, `tier-seals-a-live-run-by-a-wrong-clock` = `tier-seals-a-growing-run-by-the-leaders-clock`, `tier-seals-a-waiting-run-when-room-returns`, `restart-forgets-the-hold-of-a-paused-client`, `second-place-cannot-take-over`, `tier-forgets-a-place-that-failed`, `second-place-is-never-mended`, `damaged-file-takes-an-intact-one-with-it`, `unpack-stops-at-a-damaged-index-page`, `archive-cannot-mend-an-unreadable-file`, `evict-takes-a-btrfs-root-for-another-disk`, `move-marks-a-folder-beneath-a-mount-that-has-gone` | 0.3.0 | 19 mended | |
-| Two names of one bucket pass for two places; `tier` waits after a voter fails; readers do not turn to a second place; `status` forgets a damaged archive | before | 4 mended | |
-| `inner-mount-that-drops-disarms-the-guard`, `tier-gives-a-new-run-to-a-later-rule` | since | 2 mended | |
+| Two names of one bucket pass for two places; readers do not turn to a second place; `status` forgets a damaged archive | before | 3 mended | |
+| `inner-mount-that-drops-disarms-the-guard`, `scrubber-archives-a-live-held-run` ‡, `tier-gives-a-new-run-to-a-later-rule` | since | 3 mended | |
 | A minority cannot read evicted runs or some frames | before | in part | Only evicted runs, and only with a voter |
+| `tier` waits after a voter fails | before | in part | With a client of 0.3.0 it still can |
 | `tier` seals a run in use | before | in part | Not for an S3 client that pauses between objects |
+| `mend-writes-beneath-a-second-places-mount` ‡ | since | in part | Another folder beneath that mount is not guarded |
+| `restarted-tier-never-seals-at-a-new-place` ‡ | since | in part | Not if it never lives for a tenth of `archive_after_s`, or 10 minutes |
+| `tier-started-on-a-full-cluster-frees-nothing` ‡ | since | in part | A run that always fails still holds up its own rule |
 | An archive or store goes beneath a mount that has never served | before | not reached | Asking for the mount point would refuse nearly every first `archive` |
-| `mend-writes-beneath-a-second-places-mount` ‡ | since | not reached | |
-| `restarted-tier-never-seals-at-a-new-place` ‡ | since | not reached | |
-| `scrubber-archives-a-live-held-run` ‡ | since | not reached | |
-| `tier-started-on-a-full-cluster-frees-nothing` ‡ | since | not reached | |
 
 ## The mount, S3 and the commands
 
@@ -145,7 +143,7 @@ The tests of the fixes left out an old ZeroMQ, lost packets at the receiver, s3f
 |---|---|---|---|
 | `s3-failed-completion-over-1-gib-passes-for-stored`, `s3-listing-passes-over-a-run-as-it-is-retired`, `mirror-by-suffix-deletes-a-retired-runs-files`, `filtered-mirror-deletes-a-retired-series`, `file-of-a-retired-runs-name-empties-its-mirror`, `s3-acknowledges-metadata-that-it-drops`, `mount-outage-turns-a-masters-frames-to-zeros` = `master-in-the-mount-reads-zeros-in-an-outage`, `put-of-a-pipe-stores-a-folder-named-dash`, `mount-lists-files-that-do-not-exist`, `large-listing-takes-away-the-working-folder` = `mount-drops-a-jobs-working-folder`, `series-with-a-late-type-field-has-no-file`, `mount-folders-never-look-changed`, `other-users-can-read-a-master-in-tmp`, `s3-removed-key-works-while-the-file-is-edited`, `s3-keeps-metadata-that-nobody-signed`, `series-get-holds-thousands-of-frames-after-dark-ones`, `callers-of-one-path-time-out-in-turn`, `mount-keeps-a-killed-reader-waiting`, `long-finished-series-never-opens`, `absent-archive-shuts-the-live-runs`, `series-metadata-grows-the-mount-without-bound`, `parallel-readers-fetch-each-frame-35-times`, `read-ahead-times-out-readers-on-a-slow-link`, `readers-of-a-missing-frame-wait-in-turn`, `series-file-cannot-be-mapped` = `mount-refuses-shared-maps-of-series`, `cp-skips-a-running-series`, `s3-form-dies-after-15-minutes`, `s3-drops-keys-from-a-pipe-after-a-second`, `follow-waits-for-ever-on-an-impossible-prefix` | 0.3.0 | 29 mended | |
 | Strangers take every turn for S3 forms | before | 1 mended | |
-| `get-r-stops-at-a-name-that-the-disk-refuses`, `one-scan-hides-anothers-gap-from-ls-missing`, `put-stores-a-remote-file-up-to-its-bad-sector`, `retried-read-in-the-mount-gives-another-frames-pixels`, `s3-ignores-a-condition-on-the-start-of-an-upload` | since | 5 mended | |
+| `get-r-stops-at-a-name-that-the-disk-refuses`, `killed-put-shows-a-zarr-array-with-zeros`, `ls-missing-finds-gaps-in-a-whole-run` ‡, `put-stores-a-remote-file-up-to-its-bad-sector`, `retried-read-in-the-mount-gives-another-frames-pixels`, `s3-ignores-a-condition-on-the-start-of-an-upload`, `second-restart-of-the-mount-gives-zarr-zeros`, `stop-gives-zeros-to-a-master-with-a-user-block` | since | 8 mended | |
 | `mount-restart-gives-zarr-fill-values` = `stopped-mount-gives-an-open-zarr-array-zeros` | 0.3.0 | in part | Not for Zarr 2, or in the milliseconds of a start without root |
 | `s3-mount-binds-the-first-5-gib-of-a-larger-file` | 0.3.0 | in part | Not at another `max_dirty_data`, or after an `fsync`. No sign of those was found |
 | `mount-serves-no-folder-without-a-majority` = `mount-serves-nothing-in-a-minority` | 0.3.0 | in part | A running series' `RUN.h5` still waits |
@@ -153,12 +151,9 @@ The tests of the fixes left out an old ZeroMQ, lost packets at the receiver, s3f
 | Growth and unexplained errors in the soak | before | in part | The mount's are explained. The servers' space still grows |
 | The same bytes mend no rotten pack or lost manifest, and what fits no disk is retried | before | in part | Only new uploads, and frames that first came in order |
 | Five small untrue reports | before | in part | Only a repeated `recover --lost`, where it barred disks |
+| `one-scan-hides-anothers-gap-from-ls-missing` | since | in part | Not if one scan fills the other's gap exactly |
 | rclone's `--delete-before` deletes a retired run's mirror | before | impossible | |
 | `put` stores the file of a paused, unseen writer | before | impossible | |
-| `killed-put-shows-a-zarr-array-with-zeros` | since | not reached | |
-| `ls-missing-finds-gaps-in-a-whole-run` ‡ | since | not reached | |
-| `second-restart-of-the-mount-gives-zarr-zeros` | since | not reached | |
-| `stop-gives-zeros-to-a-master-with-a-user-block` | since | not reached | |
 
 ## Python
 
@@ -166,15 +161,11 @@ The tests of the fixes left out an old ZeroMQ, lost packets at the receiver, s3f
 |---|---|---|---|
 | `cancelled-async-upload-stores-wrong-bytes`, `zarr-keeps-old-pixels-under-a-bracketed-name`, `later-staging-changes-a-stored-array`, `exit-stack-stores-half-a-file`, `put-in-a-handler-deletes-its-source`, `reconfigured-text-file-loses-its-end`, `array-of-a-failed-transaction-reads-zeros`, `blockcache-gives-zeros-after-a-pause` = `block-cache-gives-zeros-after-an-outage`, `blockcache-gives-a-master-zeros` = `block-cache-gives-a-master-as-zeros`, `to-zarr-through-blockcache-leaves-zeros`, `master-opened-for-update-reads-zeros`, `transaction-that-has-read-an-array-stores-a-mixture`, `async-follower-of-newest-misses-chunks`, `older-fsspec-cache-serves-a-file-that-was-refused`, `open-master-gives-zeros-at-the-descriptor-limit`, `export-to-a-full-disk-crashes-with-older-h5py`, `async-client-hangs-after-fork`, `async-close-drops-puts-that-were-made`, `staging-never-ends-on-a-slow-link`, `rsync-copies-nothing-with-the-newest-fsspec`, `open-array-fails-with-the-oldest-zarr` | 0.3.0 | 21 mended | |
 | A gap fails an open array of a run | before | 1 mended | |
-| `decompressing-cache-serves-half-a-file`, `failed-block-stores-half-a-zip-archive`, `fs-put-stores-an-array-without-an-unreadable-folder`, `retried-upload-of-an-open-file-stores-its-tail`, `upload-of-the-object-that-wrote-it-stores-nothing` | since | 5 mended | |
+| `decompressing-cache-serves-half-a-file`, `failed-block-stores-half-a-zip-archive`, `failed-copy-in-a-transaction-stores-half-an-array` ‡, `fs-put-stores-an-array-without-an-unreadable-folder`, `retried-fs-put-stores-an-array-in-itself`, `retried-upload-of-an-open-file-stores-its-tail`, `second-await-of-a-failed-put-succeeds` ‡, `staging-waits-out-its-timeouts-in-turn` ‡, `upload-of-the-object-that-wrote-it-stores-nothing` | since | 9 mended | |
 | `open-master-reads-a-namesake-of-a-sibling-folder` | 0.3.0 | in part | Not between two stagings of 0.3.0 |
 | fsspec stores a file after a caught error, or a late task's | before | tried | Before 0.3.0, by patches that caused about 35 bugs |
 | A killed process drops its unacknowledged frames | before | not reached | A spool would be a new feature |
 | A plain write races with a staging | before | not reached | |
-| `failed-copy-in-a-transaction-stores-half-an-array` ‡ | since | not reached | |
-| `retried-fs-put-stores-an-array-in-itself` | since | not reached | |
-| `second-await-of-a-failed-put-succeeds` ‡ | since | not reached | |
-| `staging-waits-out-its-timeouts-in-turn` ‡ | since | not reached | |
 
 ## Addresses and keys
 
@@ -224,7 +215,7 @@ The tests of the fixes left out an old ZeroMQ, lost packets at the receiver, s3f
 | Tests have fewer seeds | before | in part | The store's 24 are back. The sweeps of routing were not run |
 | Assertions are weaker | before | in part | Followers are no longer spared, and one wait is 30 s again |
 | Tests were removed | before | in part | Those of returning chunks demand them again |
-| Limits were written down in place of fixes | before | in part | Four of them are mended, and two in part |
+| Limits were written down in place of fixes | before | in part | Three of them are mended, and three in part |
 | CI never had ten green runs in a row | before | not reached | |
 | Tests have easier conditions | before | not reached | |
 | Judges are looser | before | not reached | |

@@ -8,4 +8,6 @@ Found by an independent trial as a facility.
 
 **Fix.** [The log records every place](../../decisions/every-place-counts.md). An archived run that lacks a place has a step, and the failure is a finding in `status`.
 
+**Still open.** The finding for an open run at a mistyped place stays after the policy is corrected. By reading, it goes when the run is written to or archived.
+
 **Test.** `scripts/repro/archive/tier-forgets-a-place-that-failed`
