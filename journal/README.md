@@ -182,6 +182,7 @@ Measurements and checks of past commits.
 
 - [A newcomer's trials](runs/newcomers-trial.md)
 - [The bugs since 0.3.0, and what became of each](runs/bugs-since-0.3.0.md)
+- [An outside check after the first fixes of 0.4.0](runs/check-after-the-first-fixes.md)
 - [Release 0.3.0: each target, and what is open](runs/release-0.3.0.md)
 - [Where the time goes, at 3e015efd](runs/where-the-time-goes.md)
 - [The slow jobs of `scripts/test --all`, at c3218d3d](runs/every-slow-job.md)

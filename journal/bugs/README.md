@@ -4,6 +4,7 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 
 ## Archive
 
+- [After a drain, a client of 0.3.0 cannot archive to a new place (open)](archive/bug-old-client-cannot-archive-after-a-drain.md)
 - [`tier` sealed a proposal under its receiver](archive/bug-tier-seals-a-live-proposal.md)
 - [`archive` sealed a run before it had tried its place](archive/bug-archive-seals-before-it-tries-its-place.md)
 - [`evict` freed a run that its bucket would delete](archive/bug-evict-frees-a-run-that-its-bucket-will-delete.md)

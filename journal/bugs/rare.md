@@ -52,6 +52,7 @@ None of these loses data or gives wrong bytes. [The known issues](../../docs/ref
 | On hosts with full cores, for 5 to 10 s after a power cut, [writes of 4 MB take 2 to 5 s](../runs/outside-check-runs.md#after-the-senders-one-judge-on-4b736d4b), and some end as `busy`. † | Give writers buffers that last that long. |
 | On such hosts, a new client's call [can end up to 3.5 s after its timeout](../runs/outside-check-runs.md). A read can say `unavailable` in place of `busy`. Of two writers that put the same bytes under one ID at once, one can end as `busy`. † | Retry it. |
 | A chunk is [larger than each disk's part of `disk_gb`](storage/bug-chunk-fits-no-disk.md). It is sent again until its timeout, and not refused for want of space. † | Raise `disk_gb`. |
+| On a simulated machine that all voters share, [the backlog of an outage](laboratory/bug-tests-that-fail-now-and-then.md#the-backlog-after-an-outage) can last 5.9 s, where 5.5 is the aim. | Give writers a larger buffer. |
 | A leader on a host with full cores [can acknowledge nothing for a second](bugs-found.md). With 160 servers, goodput is 52 to 87% for 2 s after an outage. Neither has been measured on this release. † | Give writers a buffer of 2 s. |
 
 ## Waits for an operator

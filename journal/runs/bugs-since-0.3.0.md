@@ -4,12 +4,12 @@
 |---|---|---|---|---|---|---|
 | Shown on 0.3.0 | 144 | 123 | 14 | 0 | 0 | 7 |
 | Known before | 86 | 16 | 26 | 3 | 9 | 32 |
-| Found since | 42 | 35 | 6 | 0 | 0 | 1 |
-| **All** | 272 | 174 | 46 | 3 | 9 | 40 |
+| Found since | 43 | 35 | 6 | 0 | 0 | 2 |
+| **All** | 273 | 174 | 46 | 3 | 9 | 41 |
 
 - **Shown on 0.3.0:** independent tests of b3e04c9d, each with a script. The names are those scripts', and two that `=` joins are one bug. Many are now cases in `scripts/repro`.
 - **Known before:** what the manual, the journal and the tests of b3e04c9d admitted. One entry can hold several bugs of a kind.
-- **Found since:** independent tests of 0.3.0 and of the fixes. The fixes themselves caused the 14 that are marked ‡, of which 11 are mended, and the rest in part.
+- **Found since:** independent tests of 0.3.0 and of the fixes. The fixes themselves caused the 15 that are marked ‡, of which 11 are mended, 3 in part, and one is open.
 
 *In part* means that a case of the same bug is left, even if its script now passes. *Tried* means that an attempt did not end in a fix, and *impossible* that none can exist.
 [The known issues](../../docs/reference/known-issues.md) and [the rare bugs](../bugs/rare.md) say what to do about all that is left. [Each bug's file](../bugs/README.md) has its cause and its test.
@@ -24,7 +24,7 @@
 | Python | 35 | 31 | 1 | 1 | 0 | 2 |
 | Addresses and keys | 19 | 10 | 1 | 0 | 2 | 6 |
 | Status, alerts and runbooks | 11 | 2 | 1 | 0 | 0 | 8 |
-| Groups and upgrades | 4 | 3 | 1 | 0 | 0 | 0 |
+| Groups and upgrades | 5 | 3 | 1 | 0 | 0 | 1 |
 | Tests | 12 | 0 | 7 | 0 | 0 | 5 |
 
 ## How far "mended" was checked
@@ -53,6 +53,19 @@ These ran on real processes on one machine, with checkers of their own.
 - **Voters' addresses** were changed in 48 drawn ways, and each cluster was healthy within 2 s. Revocations and holds outlast an upgrade, and both releases' receivers can share a detector.
 
 The tests of the fixes left out an old ZeroMQ, lost packets at the receiver, s3fs-fuse, buckets, full or hung disks during a recovery, and rebuilding beside heavy ingest. The fixes of what they found had no independent test in turn.
+
+## What the fixes cost the shift
+
+workloads/shift.toml at 800 chunks a second with `disk_gb` 3.5, by real multicast on 32 virtual cores, built with no LTO. The two commits ran in turn.
+The host withheld many of the cores, most in the first runs, so this shows only that the cost of a byte has not changed by much. The highest rate that holds was not searched.
+
+| Run | b3e04c9d: CPU s/GB; frames late; seconds withheld | 04ea48aa |
+|---|---|---|
+| 1 | 10.5; 33,897; 868 | 8.0; 14,869; 650 |
+| 2 | 7.9; 1,349; 415 | 8.3; 0; 201 |
+| 3 | 8.4; 0; 244 | 8.1; 0; 372 |
+
+No run broke a promise.
 
 ## Recovery and the catalogue
 
@@ -202,6 +215,7 @@ The tests of the fixes left out an old ZeroMQ, lost packets at the receiver, s3f
 
 | Bug | Of | State | Remark |
 |---|---|---|---|
+| `old-client-cannot-archive-after-a-drain` ‡ | since | not reached | |
 | `upgrade-finish-exits-0-in-the-old-version`, `waiting-order-expels-live-workers`, `workers-second-flush-hides-that-its-frames-are-dealt-again` | since | 3 mended | |
 | `going-back-after-a-failed-finish-stops-the-log` | since | in part | Not if most servers go in the moment after its check |
 

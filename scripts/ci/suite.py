@@ -31,6 +31,9 @@ NEXT = str(TARGET / "next-version/release/chunkcast")
 # The release that the slow tests upgrade from.
 OLD_COMMIT = "4a446ef2"
 OLD = TARGET / f"release-{OLD_COMMIT}"
+# The release that works beside this one.
+PREVIOUS_COMMIT = "b3e04c9d"
+PREVIOUS = TARGET / f"release-{PREVIOUS_COMMIT}"
 RECORDED = times.read()
 
 # The tests of these packages run on simulated time, and only compute.
@@ -88,9 +91,10 @@ def builds() -> Iterator[Job]:
         needs = f"build/{bound}-venv", "build/wheel"
         yield build(f"{bound}-wheel", f"{step} bound_wheel {bound}", *needs)
     yield replace(build("release", "cargo build --release --locked -p chunkcast"), is_slow=True)
-    old = f"""mkdir -p '{OLD}' && git archive {OLD_COMMIT} | tar x -C '{OLD}' && cd '{OLD}'
-        cargo build --release --locked -p chunkcast --target-dir target"""
-    yield replace(build("old-release", old), is_slow=True)
+    for name, commit, folder in ("old", OLD_COMMIT, OLD), ("previous", PREVIOUS_COMMIT, PREVIOUS):
+        command = f"""mkdir -p '{folder}' && git archive {commit} | tar x -C '{folder}'
+            cd '{folder}' && cargo build --release --locked -p chunkcast --target-dir target"""
+        yield replace(build(f"{name}-release", command), is_slow=True)
     yield replace(build("next-version", "scripts/build-next-version"), is_slow=True)
 
 
@@ -198,9 +202,17 @@ def repro_cases() -> Iterator[Job]:
             environment={"PYTHONPATH": str(cases.HARNESS)},
             judge=case.judge,
         )
-        if "CHUNKCAST_NEXT_BINARY" in case.text:
-            variables = {**job.environment, "CHUNKCAST_NEXT_BINARY": NEXT}
-            job = replace(job, needs=(*job.needs, "build/next-version"), environment=variables)
+        for variable, binary, build in (
+            ("CHUNKCAST_NEXT_BINARY", NEXT, "next-version"),
+            (
+                "CHUNKCAST_PREVIOUS_BINARY",
+                f"{PREVIOUS}/target/release/chunkcast",
+                "previous-release",
+            ),
+        ):
+            if variable in case.text:
+                variables = {**job.environment, variable: binary}
+                job = replace(job, needs=(*job.needs, f"build/{build}"), environment=variables)
         yield on_releases(job) if case.is_slow else job
 
 

@@ -120,6 +120,18 @@ fn the_backlog_of_an_outage_keeps_away_from_the_voters_machine() {
     assert!(times.iter().sum::<f64>() < 5.5 * times.len() as f64, "{times:?}");
 }
 
+/// An open miss: see journal/bugs/laboratory/bug-tests-that-fail-now-and-then.md.
+#[test]
+#[should_panic(expected = "the backlog lasts")]
+fn the_backlog_of_an_outage_clears_as_soon_on_every_seed() {
+    for seed in 10..=25 {
+        let seed = format!("seed={seed}");
+        let heavier = ["writers.chunks_per_s=1400", "fault.0.for_s=4", "duration_s=14", &seed];
+        let report = report(OUTAGE, &heavier.map(String::from));
+        assert!(report.catch_up_s.is_some_and(|took| took < 5.5), "the backlog lasts: {report}");
+    }
+}
+
 /// A metastable failure: a load that the cluster carries for good, until a short outage tips it over.
 #[test]
 fn without_the_window_of_writes_goodput_collapses_after_an_outage_and_stays_down() {
